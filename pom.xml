@@ -13,6 +13,8 @@
   <modules>
     <module>machine</module>
     <module>checker</module>
+    <module>gate</module>
+    <module>maven-plugin</module>
     <module>runtime</module>
     <module>store/contracts</module>
     <module>store/replication</module>
@@ -20,7 +22,11 @@
     <module>store/participant</module>
     <module>store/coordinator</module>
     <module>store/placement</module>
-    <module>store/server</module>
+    <module>store/frontend</module>
+    <module>store/identity</module>
+    <module>store/backup</module>
+    <module>store/recovery</module>
+    <module>store/node</module>
     <module>store/proof</module>
     <module>store/client</module>
     <module>store/java-client</module>
@@ -32,7 +38,7 @@
     <module>testing/system-tests</module>
     <module>testing/fuzz</module>
     <module>testing/mutants</module>
-    <module>testing/steps</module>
+    <module>testing/simulator</module>
     <module>testing/runner</module>
   </modules>
 
@@ -53,6 +59,11 @@
       <dependency>
         <groupId>dev.piecewise</groupId>
         <artifactId>piecewise-checker</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piecewise</groupId>
+        <artifactId>piecewise-gate</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -92,7 +103,27 @@
       </dependency>
       <dependency>
         <groupId>dev.piecewise</groupId>
-        <artifactId>piecewise-server</artifactId>
+        <artifactId>piecewise-frontend</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piecewise</groupId>
+        <artifactId>piecewise-identity</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piecewise</groupId>
+        <artifactId>piecewise-backup</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piecewise</groupId>
+        <artifactId>piecewise-recovery</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piecewise</groupId>
+        <artifactId>piecewise-node</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,6 +16,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.piecewise</groupId>
+      <artifactId>piecewise-gate</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piecewise</groupId>
       <artifactId>piecewise-proof</artifactId>
     </dependency>
     <dependency>

@@ -23,6 +23,11 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Drawing a trace](pages.md) | The page comes from a replay. Drawing the stored traces showed that most had gone stale | |
 | [Remembered verdicts](remembered-verdicts.md) | A pass is keyed by every class that its suite names | |
 | [Stored traces](stored-traces.md) | Steps match by the fields that both sides have, so traces outlive new fields | |
+| [Comparing static state](comparing-static-state.md) | The checker compares the fields, and not the ways to them | |
+| [One configuration](one-configuration.md) | A test holds the checks' settings to a node's. Four switches are gone and twelve are listed; the first run found B690 | |
+| [A gate for an edit](gate-for-an-edit.md) | It runs the checks that executed a changed method. What earns a pass, and ten harmless edits | |
+| [One simulator](simulator.md) | Whole nodes in virtual time, and its costs against 768 real machines | |
+| [What another team needs](adopters.md) | The gate is a module and a Maven plugin, ordered links are a class, and messages without a rule are read from bytecode | |
 
 ## Finding bugs
 
@@ -62,6 +67,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [What the log's checks find](replication-checks.md) | Suspects hide missing syncs, so invariants must look at the disks | |
 | [The table's model](table-model.md) | It needs no history, since a leader confirms its reign before its first read | |
 | [Copying in place](table-copies.md) | Blind commands let a live table be copied with no staging area | |
+| [Ingested copies](ingested-copies.md) | Repairs and moves are read in the background and ingested as table files. Why splits are not | |
 
 ## Commit
 
@@ -81,6 +87,11 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Reads without locks](snapshot-reads.md) | Reads across shards compare versions, and lock only if keys keep changing | |
 | [Mixed traffic](mixed-traffic.md) | Writers and wide reads no longer starve the adds on a hot key, but do not get all that they ask for | |
 | [Large values](large-values.md) | A value above 1 KiB has its own row, and work on it is paced | |
+| [Thin rows](thin-rows.md) | One row for a vote, and packs of committed votes, so that nothing short-lived reaches RocksDB | |
+| [One sync for several leaders](one-sync-for-two-leaders.md) | An idle log on a slow disk waits up to 1 ms, and what that does not cure | |
+| [An account's history](history.md) | Ids that number the lines, a count in place of a lock, and backups that work late lines out again | |
+| [Holds and keys that end by themselves](expiry.md) | Who ends a key, by which clock, and a million at once | |
+| [Combined writes](combined-writes.md) | Plain writes of the same keys share a commit | |
 
 ## Overload
 
@@ -93,7 +104,11 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Admission control](admission.md) | Shedding at the socket ended the collapse after a pause | [windows](windows.md) |
 | [Windows and shedding](windows.md) | Windows are sized by time, and only clients that send copies are shed. Fixed sizes lost | [refusals](refusals.md), in part |
 | [Keeping the commits](refusals.md) | Bounded refusals and a wider window keep 72% of the peak against stubborn clients, where it was 35% | |
+| [Credit](credit.md) | Credit from the leaders' queues passed every test and simulation, and collapsed on real processes where the windows hold. It was taken out | |
+| [Clients' copies](copies.md) | Nine cures on real processes. None has the p99 back within 3 s of a pause at the peak | |
 | [Delegates](delegates.md) | In a large cluster, a few nodes coordinate for a hot shard, so that its messages share packets | |
+| [Stalls that feed themselves](stalls.md) | Slow syncs, the time to an outcome, and requests that give way to later replies | |
+| [Reads behind a lost shard](reads-behind-a-lost-shard.md) | Why a hot key on a sound shard cannot be read while another is out. Not cured | |
 
 ## Placement
 
@@ -104,7 +119,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Repairs that cannot end](stalled-repairs.md) | Moves of shards without a leader do not count towards the limits | |
 | [Removing a node](removing-nodes.md) | Removal is a last role in the topology, so an id is never used again | |
 | [Zones](zones.md) | The founding layout is part of the cluster's identity, so zones can change later | |
-| [Slow nodes and hot shards](slow-nodes-and-hot-shards.md) | Slowness is measured apart from queues, and a hot lead counts as several | |
+| [Slow nodes and hot shards](slow-nodes-and-hot-shards.md) | Slowness is measured apart from queues, and a hot lead counts as several | [health](leads-follow-health.md), in part |
+| [Leads follow health](leads-follow-health.md) | One measure that does not grow with load. Each node judges itself, and each group moves its own lead. Copysets on a ring | |
 
 ## Old disks and recovery
 
@@ -112,11 +128,11 @@ One file for each key decision: the problem, the options with their numbers, and
 |---|---|---|
 | [Founding](founding.md) | It is a step of its own, so an empty disk never founds a group | |
 | [The id of a founding](founding-id.md) | A random id keeps two clusters from one description apart | |
-| [A folder of an earlier founding](earlier-founding.md) | The machine remembers its latest founding | |
+| [A folder of an earlier founding](earlier-founding.md) | The machine remembers its latest founding | [witness-quorum](witness-quorum.md) |
 | [Damaged disks](damage.md) | Machines see damage only as a crash and an empty disk. To give up a whole store was wrong | [B1](bug-01-damage-costs-one-replica.md), in part |
 | [Former replicas](former-replicas.md) | A restarted replica counts only once a recent topology lists it. Its proof of recency has changed | [disk-marks](disk-marks.md), in part |
 | [Disk marks](disk-marks.md) | A record outside the disks tells a snapshot from a power cut | |
-| [The witness's files](witness-files.md) | Each record is a new file, and an empty folder is no witness | |
+| [The witness's files](witness-files.md) | Each record is a new file, and an empty folder is no witness | [witness-quorum](witness-quorum.md) |
 | [Local restarts](local-restarts.md) | A restart waits only for its own shard, and not for a member that has long been silent | |
 | [Vouching for a disk](vouching.md) | `--accept-risk` called the roll first | [forced-recovery](forced-recovery.md) |
 | [Forced recovery](forced-recovery.md) | A forced log begins far above the old one, so every other disk is merely behind | |
@@ -124,6 +140,11 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Uncertain outcomes](uncertain-outcomes.md) | Each id that `recover` lists is marked before its shard serves | |
 | [Generations](generations.md) | Each recovery names its history, and peers of different ones do not talk | |
 | [An attack on the witness](attack-on-the-witness.md) | Operators' accidents on real processes found five serious faults, and B206 to B208 | |
+| [Three witness processes, and no other lease](witness-quorum.md) | Eras, drills and changes of the set; what the check found; the proofs of the limits | |
+| [The witness as a process](witness-process.md) | Its transport, its storage, and the one step that fills it | |
+| [A node under three witnesses](a-node-under-three-witnesses.md) | Where the lease is tested, when an old disk first marks, and what placement, founding and `recover` keep | |
+| [The fence](id-fence.md) | An id that `recover` cannot show to be whole is uncertain, and the history ages by generation | |
+| [Proved starts](proved-starts.md) | What proves a disk, what a replica keeps, and why B410 stays | |
 
 ## The front door
 
@@ -137,6 +158,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Statements and renames](statements.md) | An index gives a hash tag's keys in order, and a rename commits on versions | |
 | [Backups](backup.md) | Live pages and a change log let the reader find a consistent cut, with no lock | |
 | [The feed](feed.md) | Shards log changes only while someone has lately read, and know no reader | |
+| [Guarded keys](guarded-keys.md) | Only a `TXN` may write them, since no guess at a library can stop its resends | |
 
 ## The runtime and storage
 
@@ -160,6 +182,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [The codec](codec.md) | The wire format is that of Protocol Buffers, with the schema derived from records | |
 | [Type numbers](type-numbers.md) | A table numbers the types, so a rename changes no byte | |
 | [How a stored record may change](schema-evolution.md) | It may gain an optional last field or retire one, and old folders test that | |
+| [The young generation](young-generation.md) | Rarer pauses take the calm p99 under 50 ms | |
 
 ## Operating it
 
@@ -174,6 +197,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Users](users.md) | They are part of the topology, and a request is judged once, as it is read | |
 | [Versions](versions.md) | One rising number in each hello needs no consensus | |
 | [Shipping](shipping.md) | An archive that needs only Java, and assumes less of its platform | |
+| [Version 3](version-3.md) | The step from 0.2.0 stops all nodes, so nothing is left that serves beside an earlier release | |
 
 ## Speed
 
@@ -194,12 +218,27 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Towards 40,000 a second](towards-40000.md) | The stalls were saturation. Workers, new locks and wider windows hold that rate in short steps | [long-runs](long-runs.md), in part |
 | [Long runs](long-runs.md) | 30,000 a second held for ten minutes. 40,000 missed the limit in all four runs | |
 | [Separate machines](scale.md) | Packets limit one-core machines. One keeps up with the hottest shard's share, outside the limit, and each of 192 carries far less than each of 48 | |
+| [Where the time goes at full size](where-the-time-goes.md) | 768 machines found and serve, but hold no rate within the limits. Requests wait behind earlier replies, and machines carry packets | |
+| [What the safety work of 0.3.0 costs](cost-of-0.3-safety.md) | The p99 doubled, by a forecast on the directory's loop. With that mended, nothing measurable | |
+| [Pinning](pinning.md) | The nodes of a local cluster keep to their share of the cores | |
+| [Unloading the loop](unloading-the-loop.md) | Cheaper messages, the order of a turn, and the JVM's options | |
+| [Waits for a core](run-queue-stalls.md) | Why real waits are longer than the simulator's, and the cures that were tried | |
+| [Warm tables](warm-tables.md) | Filters are stored with their tables, and caches fill before the load. B517, and write stalls | |
+| [The bytes that a commit writes](bytes-written.md) | A third of the log's counted bytes were never written. Spare segments, and why dependencies stay as they are | |
+| [Where the time goes on one machine](time-on-one-machine.md) | A commit costs 400 µs and the machine is 40% idle, but stalls still break the limits at 40,000 a second | |
+| [Shorter hops](shorter-hops.md) | Where a transfer waits, hop by hop. Why packs were not built | |
+| [Sparse links](sparse-links.md) | A large cluster keeps its links open and suspects later. Why the eightfold timeouts stay | |
+| [Datagrams](datagrams.md) | What UDP saves between peers, and what it must not weaken | |
+| [Separate machines](full-size.md) | Hundreds of one-core machines, and where their time goes | |
+| [What starts a bad second](stall-timeline.md) | Slow syncs and stolen time start the stalls at 40,000 a second, and large merges come with the worst | |
 
 ## Testing from outside
 
 | Entry | Conclusion | Superseded by |
 |---|---|---|
-| [One queue of tests](test-queue.md) | It cut the suite from 66 minutes to about 15 | |
+| [An independent test of credit and proved starts](independent-test-of-credit-and-proved-starts.md) | One wrong answer, in a `MULTI` that reads a history. The changed tests, and which are weaker | |
+| [One queue of tests](test-queue.md) | It cut the suite from 66 minutes to about 15 | [the suite's time](suite-time.md), in part |
+| [The suite's time](suite-time.md) | It went to starting nodes. Short tests do without C2 and a touched heap | |
 | [Real processes](cluster-tests.md) | Each test leaves the store no help from a healthy replica, and caught a planted bug | |
 | [Fuzzing](fuzzing.md) | The wire's parsers held. One fault in the log could have harmed a cluster | |
 | [The audit](audit.md) | It judges rounds that share no key. It caught 11 of 36 bugs that were written for the checker | |
@@ -220,6 +259,10 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Two recoveries at once](two-recoveries-at-once.md) | At most one goes on | |
 | [What the fixes cost](cost-of-the-fixes.md) | Little speed, some availability, and a new cluster version | |
 | [A test that was called starved](bug-starved-by-its-own-nodes.md) | The runner lost the CPU time of the nodes that a test had killed | |
+| [An independent test of the witnesses](independent-test-of-witnesses.md) | Three faults in the operator's verbs, and none in the lease or the marks | |
+| [The tests that changed after 0.2.0](review-of-changed-tests-0.3.md) | An independent reading, with those that became weaker | |
+| [Unsteady tests](unsteady-tests.md) | Why a lone write of 7 MiB was refused in a test, and what makes tests on real processes steady | |
+| [An independent test of holds and copies](independent-test-of-holds-and-copies.md) | Four ways to lose a hold's money with no fault, and none under faults | |
 
 ## Bugs that aimed attacks found
 
@@ -368,7 +411,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B204 | [One dead node stopped shards that had no replica on it](local-restarts.md) | Fixed |
 | B205 | [A node that was short of CPU time kept its leads](slow-nodes-and-hot-shards.md) | Fixed |
 | B206 | [A second founding passed while the witness's share was not mounted](bug-206-founding-without-the-share.md) | Fixed |
-| B207 | [A folder of an earlier founding serves by its own witness](earlier-founding.md) | Fixed, with a remainder |
+| B207 | [A folder of an earlier founding serves by its own witness](earlier-founding.md) | Fixed by [the witnesses](witness-quorum.md), unless it returns with its own |
 | B208 | [A former witness confirms old disks](bug-208-former-witnesses.md) | Fixed, but for B243 |
 | B230 | [A coordinator begins an attempt on a shard that has long been out](bug-230-first-attempt-on-a-shard-that-is-out.md) | Fixed |
 | B231 | [A topology that only the witness had stopped the directory](bug-231-an-untold-topology.md) | Fixed |
@@ -377,23 +420,23 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B234 | [`SIGTERM` during `up` marked a node as removed](bug-234-sigterm-during-up.md) | Fixed |
 | B235 | [A sole founder was founded again beside its peers](bug-235-founded-again-beside-peers.md) | Fixed |
 | B236 | [Disks went back behind a stale record](bug-236-stale-record.md) | Fixed, but for B243 |
-| B237 | [A majority that clones had replaced served on](bug-237-replaced-majority.md) | Fixed, with a remainder |
-| B238 | [A given-up majority served on](bug-238-given-up-majority.md) | Fixed, but for the second limit |
+| B237 | [A majority that clones had replaced served on](bug-237-replaced-majority.md) | Fixed by [the witnesses](witness-quorum.md) |
+| B238 | [A given-up majority served on](bug-238-given-up-majority.md) | Fixed by [the witnesses](witness-quorum.md) |
 | B239 | [After `recover`, a backup's cursor was accepted across a gap](bug-239-a-cursor-across-a-gap.md) | Fixed |
 | B240 | [Damage to a sole replica's last block was taken for a torn write](bug-240-a-sole-replicas-last-block.md) | Fixed |
-| B241 | [An interrupted recover gave ids up](bug-241-interrupted-recover.md) | Fixed, but for a lost witness and a restart before the generation |
-| B242 | [What `recover` gave up was not all listed](bug-242-lost-list.md) | Fixed for `TXN`s at version 2. Open for transactions without an id |
-| B243 | [Disks that go back to the last record](bug-243-the-last-record.md) | Open; no fix unless commits wait for the share |
+| B241 | [An interrupted recover gave ids up](bug-241-interrupted-recover.md) | Closed: "may be lost" is true |
+| B242 | [What `recover` gave up was not all listed](bug-242-lost-list.md) | Fixed by [the fence](id-fence.md) |
+| B243 | [Disks that go back to the last record](bug-243-the-last-record.md) | Narrowed by [the witnesses](witness-quorum.md) to an assumption |
 | B244 | [The Java client paid into another cluster](bug-244-java-client-pays-into-another-cluster.md) | Fixed |
 | B245 | [The Java client said `Expired` of a committed payment](bug-245-expired-though-paid.md) | Fixed |
 | B246 | [The Java client stayed `NOAUTH`](bug-246-java-client-stays-noauth.md) | Fixed |
 | B247 | [A long pipeline of redis-py ran three times](bug-247-blocked-write.md) | Fixed |
 | B248 | [The oldest read waited behind later calls](bug-248-oldest-read-waits.md) | Fixed |
 | B249 | [Pipelines outlasted their clients' timers](bug-249-pipeline-outlasts-its-timer.md) | Fixed |
-| B250 | [A committed `TXN` ended in `TRYAGAIN`](bug-250-tryagain-for-a-committed-txn.md) | Fixed for libraries with a handshake |
+| B250 | [A committed `TXN` ended in `TRYAGAIN`](bug-250-tryagain-for-a-committed-txn.md) | Fixed for every client |
 | B251 | [An orderly stop tore a `MULTI`](bug-251-stop-tears-a-multi.md) | Fixed |
 | B252 | [An orderly stop dropped replies](bug-252-stop-drops-replies.md) | Fixed |
-| B253 | [The safe settings were not safe](bug-253-safe-settings.md) | Settings replaced; the rest is B261 |
+| B253 | [The safe settings were not safe](bug-253-safe-settings.md) | Ended for [guarded keys](guarded-keys.md) |
 | B254 | [An edit outlived its request](bug-254-edit-outlives-its-request.md) | Fixed |
 | B255 | [A `SCAN` missed keys after a grant](bug-255-cursor-after-a-grant.md) | Fixed |
 | B256 | [A range started again](bug-256-range-starts-over.md) | Fixed |
@@ -401,7 +444,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B258 | [`DECLINED` named an operation that was not false](bug-258-large-receipts.md) | Fixed |
 | B259 | [`AUTH` ran out of turn](bug-259-login-out-of-turn.md) | Fixed |
 | B260 | [`EXEC` was null after `recover`, though nobody had touched its key](bug-260-untouched-watch.md) | Fixed |
-| B261 | [A resend on a new connection](bug-261-resend-on-a-new-connection.md) | Open: no server can cure it |
+| B261 | [A resend on a new connection](bug-261-resend-on-a-new-connection.md) | Ended for [guarded keys](guarded-keys.md) |
 | B262 | [A deleted user went on](bug-262-deleted-user-goes-on.md) | Fixed |
 | B263 | [A paused node revived a deleted user](bug-263-late-grant.md) | Fixed |
 | B264 | [`recover` revived a deleted user](bug-264-recover-revives-a-user.md) | Fixed |
@@ -409,12 +452,12 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B266 | [The restore of a closed cluster was open to all](bug-266-restore-is-open.md) | Fixed |
 | B267 | [`TXN.STATUS` showed another team's balance](bug-267-foreign-receipt.md) | Fixed |
 | B268 | [`TXN` bypassed `-del` and `-set`](bug-268-txn-bypasses-commands.md) | Fixed |
-| B269 | [No user could be revoked without the witness](bug-269-revoking-without-the-witness.md) | Fixed, from version 2 on |
+| B269 | [No user could be revoked without the witness](bug-269-revoking-without-the-witness.md) | Ended by [version 3](version-3.md) |
 | B270 | [No user could be revoked while node 0 was full](bug-270-revoking-at-the-client-limit.md) | Fixed |
 | B271 | [Behind a partial cut, a revocation took many seconds](bug-271-slow-revocation.md) | Fixed |
 | B272 | [`acl list` gave old users](bug-272-stale-acl-list.md) | Fixed |
 | B273 | [`acl` reported a change that took effect as bad input](bug-273-acl-resends.md) | Fixed |
-| B274 | [`off` ended no login if the same command had `on`](bug-274-off-and-on.md) | Fixed |
+| B274 | [`off` ended no login if the same command had `on`](bug-274-off-and-on.md) | Ended by [version 3](version-3.md) |
 | B275 | [A witness folder that existed showed every hash](bug-275-readable-witness.md) | Fixed |
 | B276 | [A plain `up` went back to a replaced secret](bug-276-old-secret-returns.md) | Fixed |
 | B277 | [The users' only backup could be empty, or impossible to set again](bug-277-lost-output.md) | Fixed |
@@ -436,7 +479,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B293 | [The feed was stuck for good at a huge batch](bug-293-a-huge-batch.md) | Fixed |
 | B294 | [`feed --follow` waited for ever after new addresses or a new authority](bug-294-a-follower-misses-changes.md) | Fixed |
 | B295 | [A cursor expired early, in three ways](bug-295-cursors-expire-early.md) | Fixed |
-| B296 | [The way back to a cold copy](bug-296-the-way-back.md) | One of three parts fixed |
+| B296 | [The way back to a cold copy](bug-296-the-way-back.md) | Ended by [version 3](version-3.md) |
 | B297 | [A restore from the kept description](bug-297-restore-with-the-kept-description.md) | Fixed |
 | B298 | [`keys` lost the cluster](bug-298-keys-loses-the-cluster.md) | Fixed |
 | B299 | [A certificate expired silently, and a waiting node ignored renewed files](bug-299-silent-certificate.md) | Fixed |
@@ -495,7 +538,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B352 | [`recover --witness` took the users of a drill](bug-352-users-of-a-drill.md) | Fixed |
 | B353 | [Five small `MULTI`s in doubt stopped a healthy shard](bug-353-patches-in-doubt-fill-a-shard.md) | Fixed |
 | B354 | [A late failover after `recover` ends the feed](bug-354-a-forgotten-mark-ends-the-feed.md) | Fixed |
-| B355 | [A very long Redisson batch ran several times](bug-355-redisson-reads-refusals-slowly.md) | Fixed, unless the client stalls |
+| B355 | [A very long Redisson batch ran several times](bug-355-redisson-reads-refusals-slowly.md) | Ended for [guarded keys](guarded-keys.md) |
 | B356 | [A change of users during `recover` revived a deleted user](bug-356-change-during-recover.md) | Fixed |
 | B357 to B359, and B363 to B365 | [Faults in the first fix of B311](bug-311-exit-and-static-state.md) | Fixed |
 | B360 and B366 | [Faults in the first fix of B308](bug-308-identity-of-records.md) | Fixed; B366 in part |
@@ -506,7 +549,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B369 | [The look at the witness overlooked later starts](bug-369-a-later-start-is-overlooked.md) | Fixed |
 | B370 | [A search with a full heap can collect garbage without end](bug-370-full-heap-goes-unnoticed.md) | Fixed |
 | B371 | [`witness` returned before the new witness could vouch for any disk](bug-371-a-new-witness-without-marks.md) | Fixed |
-| B372 | [A stop between two pieces of a pipeline](bug-372-stop-between-pieces.md) | Fixed, unless the client stands still |
+| B372 | [A stop between two pieces of a pipeline](bug-372-stop-between-pieces.md) | Ended for [guarded keys](guarded-keys.md) |
 | B373 | [A slow share and one stopped node refused everything](bug-373-slow-share-defeats-resume.md) | Fixed |
 | B374 | [The Java client denied a committed id](bug-374-java-client-denies-an-own-id.md) | Fixed |
 | B375 | [`MULTI`s of `COMMAND` stalled a node](bug-375-queued-commands-stall-a-node.md) | Fixed |
@@ -514,15 +557,15 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B377 | [A manifest that had lost its end cost a sole replica its data](bug-377-a-manifest-without-its-end.md) | Fixed |
 | B378 | [Setting the users again made redis-py run writes twice](bug-378-noauth-reruns-a-pipeline.md) | Fixed |
 | B379 | [A start beside given-up nodes got a false lease](bug-379-a-start-gets-a-false-lease.md) | Fixed |
-| B380 | [Clients that kept reading were closed](bug-380-readers-are-closed.md) | Fixed, within the node's memory |
+| B380 | [Clients that kept reading were closed](bug-380-readers-are-closed.md) | Ended for [guarded keys](guarded-keys.md) |
 | B381 | [A coordinator beside a given-up half kept its lease](bug-381-coordinator-of-a-given-up-half.md) | Fixed |
 | B382 | [`witness FOLDER` revived nodes that had been given up](bug-382-witness-revives-the-given-up.md) | Fixed |
 | B383 | [A stopping node said that it was full](bug-383-stopping-node-says-it-is-full.md) | Fixed |
 | B384, B385 | [The feed filled a disk, and the node stopped or exited](bug-384-the-feed-fills-the-disk.md) | Fixed |
 | B386 | [Without a witness, a round trip refuted a peer's report of a clone](bug-386-peers-refute-a-report.md) | Fixed |
 | B387 | [`conform` could blame a right read after a split](bug-387-conform-blames-a-right-read.md) | Fixed; the cause is inferred |
-| B388 | [A sole survivor in the middle of a copy had half a transfer](bug-388-half-a-copy-has-half-a-transfer.md) | Fixed, but for a copy that 0.1.0 began |
-| B389 | [A restored cluster could not list the transactions of its backup](bug-389-a-restore-has-no-history.md) | Fixed, unless eight or more particular shards are lost whole |
+| B388 | [A sole survivor in the middle of a copy had half a transfer](bug-388-half-a-copy-has-half-a-transfer.md) | Fixed by [the fence](id-fence.md) |
+| B389 | [A restored cluster could not list the transactions of its backup](bug-389-a-restore-has-no-history.md) | Fixed by [the fence](id-fence.md) |
 | B395 | [A second restart hid that a disk was old](bug-395-a-second-restart-hides-an-old-disk.md) | Fixed |
 | B396 | [`witness FOLDER` revived originals that clones had replaced](bug-396-a-new-witness-revives-originals.md) | Fixed |
 | B397 | [One read that hung cut a node off from the witness](bug-397-one-hung-read-cuts-off-the-witness.md) | Fixed |
@@ -544,7 +587,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B418 | [The audit read nothing back after a breakdown](bug-418-a-breakdown-hid-a-loss.md) | Fixed |
 | B423 | [A read showed half of a committed wide transaction](bug-423-a-read-passes-an-announced-commit.md) | Fixed |
 | B428 | [A no that was never committed hid a transaction from `recover`](bug-428-an-uncommitted-no.md) | Fixed |
-| B429 | [A yes that was never committed made `recover` apply half a transaction](bug-429-an-uncommitted-yes.md) | Fixed |
+| B429 | [A yes that was never committed made `recover` apply half a transaction](bug-429-an-uncommitted-yes.md) | Fixed by [the fence](id-fence.md) |
 | B430 | [A leader whose disk hung made itself indispensable](bug-430-a-hung-leader-changes-members.md) | Fixed |
 | B431 | [Slow disks counted as hung](bug-431-slow-disks-count-as-hung.md) | Fixed |
 | B432 | [A suspect leader skipped the comparison of logs](bug-432-a-suspect-leader-skips-the-comparison.md) | Fixed |
@@ -572,12 +615,12 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B461 | [A kept run blamed code beyond the bounds of its stage](bug-461-kept-run-beyond-its-stage.md) | Fixed |
 | B466 | [A copy of an inexact table passed for exact](bug-466-a-copy-of-a-copy-passes-for-exact.md) | Fixed |
 | B467 | [A shard on its former folders waited unexplained, and `recover` said that it had lost nothing](bug-467-former-folders-return.md) | Fixed |
-| B468 | [`recover` erased a shard's last copy without asking](bug-468-recover-erases-the-last-copy.md) | Fixed |
+| B468 | [`recover` erased a shard's last copy without asking](bug-468-recover-erases-the-last-copy.md) | Ended by [version 3](version-3.md) |
 | B469 | [A copy that 0.1.0 had continued was undone only in part](bug-469-an-image-that-an-earlier-release-outran.md) | Fixed |
 | B470 | [A later start hid a clone's from the peer that had seen it](bug-470-a-later-start-hides-a-clone.md) | Fixed |
 | B471 | [A process on a copied folder never missed a start](bug-471-a-copied-folder-misses-no-start.md) | Fixed |
 | B472 | [`status` advised bringing back a witness that was there](bug-472-advice-for-a-stale-record.md) | Fixed |
-| B473 | [A woken original made its copy count as an old disk](bug-473-an-original-ages-its-copy.md) | Fixed for copies; open for a snapshot in the same place |
+| B473 | [A woken original made its copy count as an old disk](bug-473-an-original-ages-its-copy.md) | Fixed by [the witnesses](witness-quorum.md) |
 | B474 | [State in a static `ThreadLocal`, and in most of the JDK's classes, passed unseen](bug-474-static-thread-local.md) | Fixed |
 | B475 | [A kept run vouched for a goal though it broke the model or a step rule](bug-475-kept-run-without-model.md) | Fixed |
 | B476 | [`check` printed an error of `find` after an edit](bug-476-launcher-prints-an-error-of-find.md) | Fixed |
@@ -586,24 +629,39 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B480 | [Setting a user again, unchanged, ended its logins](bug-480-reset-ends-logins.md) | Fixed |
 | B481 | [At the limit of rules, a command could not be taken away](bug-481-no-room-to-revoke.md) | Fixed |
 | B482 | [An evicted client was read on though it took no reply](bug-482-evicted-client-is-read-without-end.md) | Fixed |
-| B483 | [The close after an eviction made Lettuce run half of its next MULTI](bug-483-close-after-an-eviction.md) | Fixed, but for a client that never pauses |
+| B483 | [The close after an eviction made Lettuce run half of its next MULTI](bug-483-close-after-an-eviction.md) | Ended for [guarded keys](guarded-keys.md) |
 | B484 | [redis-py was evicted inside a MULTI, and sent its whole pipeline again](bug-484-evicted-pipeline-runs-twice.md) | Fixed |
 | B485 | [Clients that were evicted under WATCH hung for ever](bug-485-evicted-writers-hang.md) | Fixed |
-| B486 | [`redis.asyncio` ran a large pipeline's writes up to eleven times](bug-486-asyncio-pipeline-runs-again.md) | Fixed, but for a slow network or client |
+| B486 | [`redis.asyncio` ran a large pipeline's writes up to eleven times](bug-486-asyncio-pipeline-runs-again.md) | Ended for [guarded keys](guarded-keys.md) |
 | B487 | [A refused keep-alive made Redisson pay twice](bug-487-a-refused-keep-alive.md) | Fixed |
 | B488 | [A backup that failed at its last file blocked its folder](bug-488-a-failed-backup-blocks-its-folder.md) | Fixed |
-| B489 | [A node that is starved of CPU answers Redisson too late](bug-489-late-replies-under-overload.md) | Open |
+| B489 | [A node that is starved of CPU answers Redisson too late](bug-489-late-replies-under-overload.md) | Ended for [guarded keys](guarded-keys.md) |
 | B490 | [A node that started on a full disk ended](bug-490-a-start-on-a-full-disk.md) | Fixed |
 | B491 | [A backup waited for good for a shard that `recover` had dropped](bug-491-a-backup-waits-for-a-dropped-shard.md) | Fixed |
-| B492 | [State in an enum's constant passed, unless the handler named the constant](bug-492-state-in-an-enum-constant.md) | Fixed, but for field updaters |
+| B492 | [State in an enum's constant passed, unless the handler named the constant](bug-492-state-in-an-enum-constant.md) | Fixed by [comparing the state](comparing-static-state.md) |
 | B493 | [A static counter passed behind one of the JDK's wrappers](bug-493-static-behind-a-wrapper.md) | Fixed |
 | B494 | [A check that only read some of the JDK's objects was inconclusive](bug-494-static-constants-refused.md) | Fixed, but for locks |
 | B498 | [An evicted redis-py went on outside its transaction](bug-498-a-cut-loses-a-watch.md) | Fixed |
 | B500 | [A kept run vouches for a goal that a staged search can no longer reach](bug-500-stages-pool-budgets.md) | Fixed |
 | B501 | [The gate passes a staged check whose last stage never ran](bug-501-last-stage-never-ran.md) | Fixed |
 | B502 | [`check` crashes if `goal-runs.zip` is a folder](bug-502-archive-is-a-folder.md) | Fixed |
-| B503 | [One original that forgot its clone was enough](bug-503-an-original-forgets-its-clone.md) | Fixed for restarts; open for an erased disk |
-| B504 | [A class that the agent cannot rewrite is not watched, and its check passes](bug-504-an-unwatched-class-passes.md) | Open |
-| B505 | [A repair can fill a small disk, and its node then stands still](bug-505-a-repair-fills-the-disk.md) | Open |
-| B506 | [A mark that is under way at an unmount lands on the mount point](bug-506-a-mark-on-the-mount-point.md) | Open |
-| B507 | [A node that is killed just after it has joined does not know its witness](bug-507-a-joiner-without-its-witness.md) | Open |
+| B503 | [One original that forgot its clone was enough](bug-503-an-original-forgets-its-clone.md) | Fixed by [the witnesses](witness-quorum.md) |
+| B504 | [A class that the agent cannot rewrite is not watched, and its check passes](bug-504-an-unwatched-class-passes.md) | Fixed by [comparing the state](comparing-static-state.md) |
+| B505 | [A repair can fill a small disk, and its node then stands still](bug-505-a-repair-fills-the-disk.md) | Fixed with [B515](bug-515-full-disks.md) |
+| B506 | [A mark that is under way at an unmount lands on the mount point](bug-506-a-mark-on-the-mount-point.md) | Fixed by [the witnesses](witness-quorum.md) |
+| B507 | [A node that is killed just after it has joined does not know its witness](bug-507-a-joiner-without-its-witness.md) | Fixed by [the witnesses](witness-quorum.md) |
+| B508, B511, B512, B516, B518, B519 | [Faults of the witness's folder](a-node-under-three-witnesses.md) | Fixed by [the witnesses](witness-quorum.md); the rest of B511 is an assumption |
+| B509 | [Fast clocks erased the commit history](id-fence.md) | Fixed |
+| B510 | [State that was shared by reflection or in a property passed](comparing-static-state.md) | Fixed |
+| B513 | [No rule kept plain writes off a ledger's keys](guarded-keys.md) | Fixed |
+| B514 | [One broken link failed half of a node's payments](bug-514-one-broken-link.md) | Fixed |
+| B515 | [A repair or a client filled the disks](bug-515-full-disks.md) | Fixed |
+| B690 | [`recover` could starve a decision, and never end](bug-690-recover-starves-a-decision.md) | Fixed |
+| B521 | [One large hash tag made a dozen empty shards](leads-follow-health.md#where-to-split-b521) | Fixed |
+| B680, B682 | [A verb on a copy stopped the live cluster](independent-test-of-witnesses.md) | Fixed before any release |
+| B681 | [`recover --witness` vouched for disks that had gone back](independent-test-of-witnesses.md) | Fixed before any release |
+| B683 | [`recover --witness` vouched for processes that had been replaced](independent-test-of-witnesses.md) | Fixed before any release |
+| B700 | [The diagnosis died of a concurrent modification](gate-for-an-edit.md) | Fixed |
+| B720 | [The shard's model refused attempts for a seal that it never told](bug-720-a-seal-that-nobody-told.md) | Fixed in the model |
+| B781, B782 | [A `MULTI` counted lines that were not durable; `XTRIM` went on in a stream that began again](history.md) | Fixed before any release |
+| B890 to B893 | [A hold's money vanished after a void, or into an overdue target](independent-test-of-holds-and-copies.md) | Fixed before any release |

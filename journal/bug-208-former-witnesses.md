@@ -18,7 +18,7 @@ The record is written in the former witness's own generation, so the disks of it
 | Take an empty folder for an erased witness | It looks just like a share that is not mounted. `witness --forget-former` takes the operator's word |
 
 **What is left.** If the former witness is out of reach from before the snapshots until the disks have gone back, the nodes see their old disks and a witness that nobody could change.
-That is byte for byte what a power cut during the share's outage leaves, after which they must serve. It is [the first limit](../docs/promises.md#three-limits), and it was the scene of the review's script.
+That is byte for byte what a power cut during the share's outage leaves, after which they must serve. It is [the first limit](../docs/promises.md#what-no-system-could-notice), and it was the scene of the review's script.
 A copy at its original's addresses that reaches the original's witness while the original is down then took that witness even with `--witness`, until [that was refused](copy-takes-the-witness.md).
 
 **Tests.** `WitnessTest.norAfterTwoChangesAndARestart` and `norAfterARecoveryThatNamesAnother`, and three cases of `WitnessWriterTest`. The first two fail with the two causes put back.

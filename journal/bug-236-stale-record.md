@@ -4,7 +4,7 @@
 
 **Cause.** Marks reached the witness only through the directory, and a record of any age confirmed a disk.
 
-**Fix.** Each node puts every mark in the witness itself. A disk that is three marks ahead of the record, the directory's or the witness's, [waits](../docs/old-disks.md#a-stale-record). It writes no mark meanwhile, so a second restart has the same doubt, and no row, nor any message between nodes, is new.
+**Fix.** Each node puts every mark in the witness itself. A disk that is three marks ahead of the record, the directory's or the witness's, [waits](../docs/old-disks.md#the-rule). It writes no mark meanwhile, so a second restart has the same doubt, and no row, nor any message between nodes, is new.
 `RestartProgress` ends the wait once leaders have cleared all the node's replicas.
 
 | Option | Why not |

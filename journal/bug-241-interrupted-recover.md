@@ -43,4 +43,4 @@ It could be told by the operator, and `resume` is that word. `status` advises it
 | Record each mark there from the redirection on | It only moves the window, to before the redirection |
 | `recover` refuses such disks without a new flag | Every restore from backups without their witness would need that flag, which breaks the documented procedure. Not built |
 
-**Test.** `recover-dies-before-its-generation.py` is expected to fail. With `control` it runs `resume` first, and passes.
+**Closed** as [no bug](id-fence.md#closed-without-a-change): what `recover` says there is true.

@@ -1,6 +1,6 @@
 # B242: what `recover` gave up could not be listed again, and some of it is never listed
 
-**Found by** an independent test of the witness. Both halves are fixed for transactions with an id. What stays open is [at the end](#what-stays-open).
+**Found by** an independent test of the witness. Both halves are fixed for transactions with an id. What stayed open is [at the end](#what-stays-open), and [the fence](id-fence.md) has since ended it.
 
 ## The list of an interrupted run
 

@@ -1,6 +1,6 @@
 # B300: Requests go unanswered, and a backlog can feed itself
 
-**State: one cause is fixed.** [The long runs](long-runs.md) had 990 requests with no answer in 15 s, at 40,000 a second. That has not been reproduced or explained.
+**State: open.** [The long runs](long-runs.md) had 990 requests with no answer in 15 s, at 40,000 a second. One cause is fixed.
 
 **The cause that is known** was found by [a simulation](plan-runs-the-nodes-protocol.md). On 256 shards, each leader asked for another shard's recovery point as it first met that shard. So the questions went on for seconds, and each held a vote back. `BacklogTest` had been given instant fetchers to avoid that.
 
@@ -17,3 +17,5 @@ With a node's real fetchers, all three of its cases failed:
 **Cost.** A leader may ask about shards that it would never have met.
 
 **Test.** `BacklogTest`, `HotAccountsTest` and `ReplyTimeTest` now have real fetchers, and unchanged limits.
+
+**Two loops keep a stall going, and both are open.** Late votes narrow the admission windows, and clients' copies take the places of new work. [Credit](credit.md) and [several cures for copies](copies.md) were built, and lost.

@@ -25,6 +25,8 @@ A no among the copied rows keeps nothing off its list, since the undoing may lea
 - **`recover` from such a survivor gives up more:** all writes since the replica fell behind. If it began blank, the shard is empty, where it used to keep the rows that had come. That holds until the log has reached the last chunk. So it is done only if the operator chooses it: see [B468](bug-468-recover-erases-the-last-copy.md).
 - A replica that had rows reads and writes them once more before it copies, and they count against the copy's pace, so it takes up to twice as long. It needs room for both until it is exact. A blank one pays nothing.
 
+The ids of a copy that is kept are now [fenced](id-fence.md).
+
 **What remains.** A copy that 0.1.0 began has no image (for one that it continued, see [B469](bug-469-an-image-that-an-earlier-release-outran.md)). It is mended as before, and `recover` says that some keys are newer than others.
 
 **Tests.** The invariant "a table is exact, or can undo its copy" in `table.safety.*`; `TornTableTest` for the undoing, which the log's model never asks for; `SurvivingReplicasTest`; `LossesTest`; and `SurvivorInMidCopyTest` on real processes.

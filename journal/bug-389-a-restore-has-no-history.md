@@ -1,6 +1,6 @@
 # B389: a restored cluster could not list the transactions of its backup
 
-**Found by** reading, while [B242](bug-242-lost-list.md) was fixed. **It is fixed, but for [one case](#what-stays-open).**
+**Found by** reading, while [B242](bug-242-lost-list.md) was fixed. The fix below left [one case](#what-stays-open), and **[the fence](id-fence.md) has replaced it.**
 
 **How it showed.** A cluster is restored from a backup, and later loses every replica of a shard. `recover` starts that shard empty. A transfer from before the backup whose id was there was not listed, and its resend debited the payer again. If its payee was there, its id still said `COMMITTED`.
 A shard that only goes back is not affected, since it cannot go back to before the restore.

@@ -9,7 +9,7 @@ It is still no [elector](../docs/replication.md#whom-a-restart-waits-for). All o
 
 1. The electors are asked *besides* a quorum of the candidate's log, and that quorum knows nothing of `Moving.dead`. Restarted replicas whose log has the guest as a voter wait for it.
 2. The guest gets its vote by a joint mark, and nothing later commits before a quorum of the old members holds that mark. With one damaged disk, each of their later quorums has one that remembers, and refuses a log without it.
-3. So the guest alone can know of a commit only if every old member of that quorum has forgotten the mark. The witness stops such disks, unless they went back to its last record or together with it, which is [the first limit](../docs/promises.md#three-limits).
+3. So the guest alone can know of a commit only if every old member of that quorum has forgotten the mark. The witness stops such disks, unless they went back to its last record or together with it, which is [the first limit](../docs/promises.md#what-no-system-could-notice).
    Even then the order's other newcomers are awaited: `MoveOrders` keeps them until the move ends, and only one guest is ever excused.
 
 That is the [first argument for excusing one guest](local-restarts.md#the-dead-newcomer), which never assumed that it has no vote. A guest that joins, dies, is given up and returns is in the same state, at either version.

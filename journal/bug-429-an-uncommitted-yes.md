@@ -27,6 +27,8 @@
 | Listing every yes in that end of the log | The commit index is not stored, so after a restart that is all since the table was last saved. The log's own decisions narrow it to what was under way |
 | Cutting the log at the first overruled entry | It needs a change to the forced restart and its checks, and the same evidence |
 
+A write within one shard is [now listed too](id-fence.md#the-end-of-a-log).
+
 **Cost.** One more row for each part that aborts after a yes, in the write that releases its keys. It goes with the votes. A transaction that was under way at the loss, and whose end no shard shows, is now listed as `UNCERTAIN` even if it then commits whole. At version 1, or if the part that aborted is on a damaged shard too, the half is still applied, but it is listed.
 
 **Tests.** `UncertainOutcomeTest.aYesThatNeverCommittedAppliesNothing`, two in `LossesTest` and two in `CommitHistoryTest`.

@@ -13,4 +13,4 @@ To compare the constants that a snapshot meets would have missed those that a ha
 
 **Tests.** In `BeyondTheMachineTest`, `howeverTheHandlerCameByTheConstant`, `andWhicheverFieldOfItChanges` and `butAnEnumsTableMayBeRead`.
 
-**What remains.** A field that is written only through a field updater or a `VarHandle` has no such access, and passes. An independent test found that. To count a constant as read when it is handed to one was not tried. `enum-field-set-by-an-updater-passes.py` is expected to fail.
+**The rest.** A field that was written only through a field updater or a `VarHandle` had no such access, and passed. [Comparing static state](comparing-static-state.md) ended that.

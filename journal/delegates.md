@@ -35,6 +35,20 @@ None of the other options was built.
 - With no hot shard at all, one cold leader stuck at 100% in three starts of four. It was sent 800,000 copies in 15 s. Reads, look-ups and retries held no permits, and a backlog consists mostly of requests for the slowest shard. `OverdueCalls` now bounds them.
   Its first form gave a swamped shard nothing at all, so readers of one locked key would have shut out the shard's other keys.
 
+## Sixteen delegates
+
+On 192 machines the delegates of 600 requests a second were full before their leader was. They now get 300 each, and there are 4 to 16. In [the simulation of 768](sparse-links.md) that alone took the waits from 23 / 53 ms to 19 / 44.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Which delegate an origin uses | Rendezvous hashing | Its id modulo the count, as before. If every fourth node takes clients, that uses two delegates of eight, and the leader replaces the other six each second |
+| How a slow delegate is found | An origin turns to its second choice when the first has two more of its requests unanswered. The leader then sees the first's share fall | The node's own verdict on its health. That needs a new message and takes three seconds, and it misses a delegate that is only cold or busy |
+| How nodes that take clients are known | They sent to the shard before it had delegates | A list in the topology, which would change with every client |
+| What counts as heat | Commits, reads of keys and attempts with one part | Every request, as before. On 192 machines, clients' resends made ordinary shards hot at Zipf 0.6, and 5,500 requests a second were forwarded for nothing |
+| The least number | Four | Two, as before. At 900 transfers a second, resends filled two while the leader was 45% idle |
+
+These were not measured one by one. A new leader recognizes the last one's delegates only if they are among the third of the nodes that rank first for its shard. Otherwise their advice lapses, and it is chosen anew within six seconds.
+
 ## Checks
 
 `coordinator.refines.forwarding` runs two coordinators under any advice, with crashes and duplicates. It found each of four planted bugs within 8 s: a forwarded write that is refused, a forwarded plain write, an answer from before a restart, and a refusal that is sent to the wrong address.

@@ -30,7 +30,7 @@ The two then see the same thing, and either may be the wrong one, so both wait. 
 
 The old folder is started where no such file is found: on a new machine, in a container with no lasting folder but its data, under another parent folder, or at another address. Its witness was kept, and no node of the second founding answers.
 Then no byte that the start can read, and no message that it gets, was touched by the second founding. It is the restart of a cluster whose other nodes are dead, which must serve.
-That is the first of [the three limits](../docs/promises.md#three-limits): a witness that goes back with the disks.
+That is the first of [the three limits](../docs/promises.md#what-no-system-could-notice): a witness that goes back with the disks.
 
 `BootstrapTest.aFolderOfAnEarlierFoundingDoesNotServeByItsOwnWitness` has both scenes, and the honest restart.
 

@@ -30,6 +30,10 @@ component in the same run.
 
 That made refinement cheap enough to judge made-up workloads, for which nobody could write invariants.
 
+**A hunch that could not be corrected.** A kind of step that had shown only some classes of message was never run for another, so the cache could not learn that it sends that too, and the acceptor does not teach it.
+When a change to the participant shifted the runs of `participant.refines-shard.anything`, one such miss came late in a run, and the acceptor used up 8 GB. Allowing 200,000 tries did not help: none of 414 misses became a find.
+Now a stuck witness first runs every step of its 32 nearest candidates, and searches again if that has shown anything new. That ended 133 of 150 misses. The same 1,568 runs took 59 s on four shared cores, where the suite had given up after 349.
+
 **What it gives up.** A model state that the witness never visits might have rejected an input. Exhaustive search still tracks them
 all, and so does one deep run in 16.
 

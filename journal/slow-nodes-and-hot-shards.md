@@ -11,6 +11,8 @@ Any suspicion, even of 50 ms, used to restart that wait, and now only a missed h
 
 ## What is slow?
 
+[Leads follow health](leads-follow-health.md) has since replaced this detector.
+
 | Measure | Why not |
 |---|---|
 | A leader's commit latency, or its event loop's delay | The node with the hottest shard has the worst near saturation. Its lead would move, and then move again |

@@ -23,6 +23,8 @@ is further on. Hence:
 
 That sentence is an invariant of the `table.safety` checks, on the disks themselves, and searches must reach a state with a row that is ahead.
 
+How chunks are read and stored has [changed since](ingested-copies.md).
+
 **Flow control** is one chunk of 512 KiB at a time, pulled by the copier. A copy that gets no chunk after five tries is given up, and the log
 names a source again. It then starts from the first key: a new leader's log would not reach back to the old copy's position anyway.
 

@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.piecewise</groupId>
-      <artifactId>piecewise-server</artifactId>
+      <artifactId>piecewise-node</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.piecewise</groupId>

@@ -26,7 +26,7 @@
     </dependency>
     <dependency>
       <groupId>dev.piecewise</groupId>
-      <artifactId>piecewise-server</artifactId>
+      <artifactId>piecewise-node</artifactId>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

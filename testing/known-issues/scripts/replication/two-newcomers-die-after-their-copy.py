@@ -5,7 +5,7 @@ Arguments: [control]      (in the control the newcomers die before they catch up
 """
 from faults import *
 c = Nodes(5, 1, "--no-balance", "--repair-after", 3600)
-def learners(node): return [guest.get("learner", False) for guest in ask(node, "CHART")["guests"]]
+def learners(node): return [joiner.get("learner", False) for joiner in ask(node, "CHART")["guests"]]
 for group in (0, -1): move(c, group, 0, 1, 2)
 need(insist(0, "SET", "k", "v") == "OK" and c.wait(60), "the first write")
 pause(c, 4)

@@ -47,6 +47,7 @@ public final class Check implements Cloneable {
   private List<Condition> finishes = List.of();
   private List<Condition> constraints = List.of();
   private List<Condition> damageGuards = List.of();
+  private List<String> ignoredStatics = List.of();
   private List<Long> clockReadings = List.of(0L);
   private Map<Integer, List<Long>> clockReadingsByNode = Map.of();
   private OptionalInt patience = OptionalInt.empty();
@@ -205,6 +206,19 @@ public final class Check implements Cloneable {
             check.damageGuards = ImmutableLists.plus(damageGuards, new Condition(name, holds)));
   }
 
+  /**
+   * An assumption: no machine can tell that these static fields or system properties change, as
+   * with a cache. A name stands for every field whose full name has it between dots, such as {@code
+   * "Prices.CACHE"}, a class or a package.
+   */
+  public Check ignoringStatic(String... names) {
+    if (Arrays.stream(names).anyMatch(String::isBlank)) {
+      throw new IllegalArgumentException("ignoringStatic takes names, and one is blank");
+    }
+    return change(
+        check -> check.ignoredStatics = ImmutableLists.concat(ignoredStatics, List.of(names)));
+  }
+
   /** What {@link Context#clockMillis} may return, in any order. */
   public Check clockReadings(long... millis) {
     return change(check -> check.clockReadings = readings(millis));
@@ -271,6 +285,7 @@ public final class Check implements Cloneable {
     Check other = named(otherName).of(piece).faults(faults);
     other.environment = neighbours.orElse(null);
     other.clockReadings = clockReadings;
+    other.ignoredStatics = ignoredStatics;
     other.drawsSettings = drawsSettings;
     other.search = drawsSettings ? Search.deep(search.bounds(), 1, 1) : other.search;
     other.appliesStepRules = false;
@@ -404,6 +419,10 @@ public final class Check implements Cloneable {
     return damageGuards;
   }
 
+  public List<String> ignoredStatics() {
+    return ignoredStatics;
+  }
+
   public List<Long> clockReadings() {
     return clockReadings;
   }
@@ -426,6 +445,7 @@ public final class Check implements Cloneable {
     var text = new StringJoiner(", ").add(bounds.toString());
     constraints.forEach(each -> text.add("while " + each.name()));
     damageGuards.forEach(each -> text.add("damage only when " + each.name()));
+    ignoredStatics.forEach(each -> text.add("ignoring static " + each));
     patience.ifPresent(steps -> text.add("finishing within " + steps + " steps"));
     if (isPrompt()) {
       text.add("with no timer's help");

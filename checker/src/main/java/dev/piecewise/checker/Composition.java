@@ -30,12 +30,17 @@ public record Composition(
   /** The names of the real parts in a scope, or of its models if it has no real part. */
   public String name(HidingScope hidingScope) {
     List<PrimitivePiece> inside = parts.subList(hidingScope.from(), hidingScope.to());
-    boolean onlyModels = inside.stream().allMatch(PrimitivePiece::model);
+    boolean onlyModels = hasOnlyModels(hidingScope);
     return inside.stream()
         .filter(primitivePiece -> onlyModels || !primitivePiece.model())
         .map(PrimitivePiece::name)
         .distinct()
         .collect(Collectors.joining(" + "));
+  }
+
+  public boolean hasOnlyModels(HidingScope hidingScope) {
+    return parts.subList(hidingScope.from(), hidingScope.to()).stream()
+        .allMatch(PrimitivePiece::model);
   }
 
   /** The interfaces that are bound here and not hidden. */

@@ -116,7 +116,7 @@ class BeyondTheMachineTest {
     }
   }
 
-  private static Check doing(Runnable deed) {
+  static Check doing(Runnable deed) {
     return between(() -> new Doer(deed), Idle::new);
   }
 
@@ -472,16 +472,20 @@ class BeyondTheMachineTest {
   }
 
   @Test
-  void aConstantMayBeDeepAndCacheItsHashCode() {
-    assertThat(doing(() -> Link.CHAIN.cachedHash()).run(OPTIONS).verdict())
-        .isEqualTo(Verdict.EXHAUSTED);
+  void aConstantMayBeDeepAndItsCacheIsExcusedOnlyByName() {
+    Check check = doing(() -> Link.CHAIN.cachedHash());
+    assertNamed(check, "Link.CHAIN");
+    assertNamed(check.ignoringStatic("Link.CHAI", "ink.CHAIN"), "Link.CHAIN");
+    Result result = check.ignoringStatic("Link.CHAIN").run(OPTIONS);
+    assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.EXHAUSTED);
+    assertThat(result.summary()).contains("ignoring static Link.CHAIN");
   }
 
-  private static void assertNamed(Check check, String field) {
+  static void assertNamed(Check check, String field) {
     assertRefused(check, "static state has changed", field);
   }
 
-  private static void assertRefused(Check check, String... words) {
+  static void assertRefused(Check check, String... words) {
     Result result = check.run(OPTIONS);
     assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(result.summary()).contains(words);

@@ -158,6 +158,41 @@ class DeepSearchTest {
     assertThat(List.of(explored(2), explored(7), explored(7))).containsOnly(alone);
   }
 
+  /** Says words, and then a number. From its first word on it may also count unseen, for ever. */
+  static final class Rambler extends Idle implements Spontaneous {
+    private final boolean counts;
+    private int said;
+    private int counted;
+
+    Rambler(boolean counts) {
+      this.counts = counts;
+    }
+
+    @Override
+    public void offer(Actions actions) {
+      if (said <= 3) {
+        actions.will("say", context -> context.send(ALICE.at(0), said++ < 3 ? "hm" : 7));
+      }
+      if (counts && said > 0 && counted >= 0) {
+        actions.may("count", _ -> counted++);
+      }
+    }
+  }
+
+  /** The acceptor could not help here, since the explanations have no end. */
+  @Test
+  void aSingleExplanationIsFoundThoughAStepSendsANewClassOfMessage() {
+    Check check =
+        Check.named("test")
+            .of(bob(() -> new Rambler(false)))
+            .refines(Piece.model("bob model").bind(_ -> new Rambler(true), BOB).start(BOB.at(1)))
+            .within(alice(Idle::new))
+            .faults(Faults.reordering())
+            .search(Search.deep(Bounds.standard(), 2, 20));
+
+    assertThat(check.run(OPTIONS).verdict()).isEqualTo(Verdict.SAMPLED);
+  }
+
   private static Check telling(int secret) {
     return Check.named("test")
         .of(bob(() -> new Teller(secret)))

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,7 +60,7 @@ class GoalTracesTest {
   }
 
   private List<TimeSlicedRunner.Item> itemsOf(Check check) {
-    return List.of(new TimeSlicedRunner.Item(check, OPTIONS, true, List.of(goals)));
+    return List.of(new TimeSlicedRunner.Item(check, OPTIONS, true, goals));
   }
 
   private void reachAllGoalsOf(Check check) {
@@ -155,6 +156,40 @@ class GoalTracesTest {
             .reaches("a refund", view -> view.inFlight() > 0)
             .reaches("a rare goal", GoalTracesTest::hasRefunded)
             .search(ENDLESS));
+  }
+
+  /** It now refunds only after a timer, which the kept run does not have. */
+  static final class SlowTill extends Idle {
+    @Override
+    public void receive(Object message, Context context) {
+      if (List.of(context.choose(RARELY), context.choose(RARELY)).equals(List.of(2, 2))) {
+        context.setTimer("refund", Duration.ofSeconds(1));
+      }
+    }
+
+    @Override
+    public void remind(Object reminder, Context context) {
+      context.mark("a refund");
+    }
+  }
+
+  @Test
+  void theSearchGoesOnFromAKeptRunThatFallsShortOfItsGoal() {
+    reachAllGoalsOf(till(3).reachesMark("a refund"));
+    Check edited =
+        between(() -> new Greeter("pay"), SlowTill::new).reachesMark("a refund").search(ENDLESS);
+    // Kept runs are followed at half time, and a busy machine may need longer for the rest.
+    Stream<Verdict> verdicts =
+        Stream.of(3, 10, 30)
+            .map(
+                seconds -> {
+                  var runner =
+                      new TimeSlicedRunner(
+                          itemsOf(edited), 2, Duration.ofSeconds(seconds), false, () -> {});
+                  runner.allowPartialSamples((_, _) -> Duration.ZERO);
+                  return runner.run(_ -> {}).getFirst().verdict();
+                });
+    assertThat(verdicts.anyMatch(Verdict::passed)).isTrue();
   }
 
   @Test
@@ -282,7 +317,7 @@ class GoalTracesTest {
                 "solvent",
                 view -> view.all(Overdrawer.class).stream().noneMatch(it -> it.overdrawn))
             .search(last.from("a refund", GoalTracesTest::hasRefunded, ENDLESS, 1));
-    return List.of(new TimeSlicedRunner.Item(check, OPTIONS, false, List.of(goals)));
+    return List.of(new TimeSlicedRunner.Item(check, OPTIONS, false, goals));
   }
 
   @Test
@@ -353,7 +388,7 @@ class GoalTracesTest {
   @Test
   void aViolationInOvertimeIsReported() {
     Check broken = slowToRefund().invariant("solvent", view -> !hasRefunded(view));
-    var item = new TimeSlicedRunner.Item(broken, OPTIONS, false, List.of(goals));
+    var item = new TimeSlicedRunner.Item(broken, OPTIONS, false, goals);
     Result result = gate(List.of(item), (_, _) -> Duration.ofDays(1));
     assertThat(result.violation().map(Violation::promise)).as(result.report()).contains("solvent");
   }
@@ -382,7 +417,7 @@ class GoalTracesTest {
             .faults(crashes)
             .invariant("solvent", view -> view.crashes() == 0 || !hasRefunded(view))
             .search(ENDLESS.from("the start", _ -> true, Search.deep(once, 1, 5), 1));
-    Result result = gate(List.of(new TimeSlicedRunner.Item(calm, OPTIONS, false, List.of(goals))));
+    Result result = gate(List.of(new TimeSlicedRunner.Item(calm, OPTIONS, false, goals)));
     assertThat(result.violation()).as(result.report()).isEmpty();
   }
 
@@ -395,8 +430,7 @@ class GoalTracesTest {
             .invariant("solvent", view -> !hasRefunded(view))
             .search(ENDLESS);
     // Without a second JVM, for which a busy machine might leave no time.
-    Result result =
-        gate(List.of(new TimeSlicedRunner.Item(broken, OPTIONS, false, List.of(goals))));
+    Result result = gate(List.of(new TimeSlicedRunner.Item(broken, OPTIONS, false, goals)));
     assertThat(result.violation().map(Violation::promise)).as(result.report()).contains("solvent");
   }
 
@@ -438,8 +472,7 @@ class GoalTracesTest {
   private Violation.Kind violationOnKeptRun(Check check) {
     reachAllGoalsOf(till(3).reachesMark("a refund"));
     Check broken = check.reachesMark("a refund").search(ENDLESS);
-    Result result =
-        gate(List.of(new TimeSlicedRunner.Item(broken, OPTIONS, false, List.of(goals))));
+    Result result = gate(List.of(new TimeSlicedRunner.Item(broken, OPTIONS, false, goals)));
     assertThat(result.violation()).as(result.report()).isPresent();
     return result.violation().orElseThrow().kind();
   }

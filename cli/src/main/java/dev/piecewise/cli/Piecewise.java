@@ -6,7 +6,7 @@ import dev.piecewise.cli.bench.BenchCommand;
 import dev.piecewise.cli.bench.DemoCommand;
 import dev.piecewise.cli.bugs.BugsCommand;
 import dev.piecewise.cli.bugs.PlantCommand;
-import dev.piecewise.cli.check.CheckCommand;
+import dev.piecewise.cli.check.CheckVerb;
 import dev.piecewise.cli.check.ReplayCommand;
 import dev.piecewise.cli.conform.BenchRecordingCommand;
 import dev.piecewise.cli.conform.ConformCommand;
@@ -21,6 +21,7 @@ import dev.piecewise.store.admin.DrainCommand;
 import dev.piecewise.store.admin.Exit;
 import dev.piecewise.store.admin.ExportCommand;
 import dev.piecewise.store.admin.FeedCommand;
+import dev.piecewise.store.admin.GuardCommand;
 import dev.piecewise.store.admin.HotKeysCommand;
 import dev.piecewise.store.admin.LocateCommand;
 import dev.piecewise.store.admin.MoveCommand;
@@ -51,8 +52,9 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       TestCommand.class,
       StepsCommand.class,
+      SimulateCommand.class,
       FuzzCommand.class,
-      CheckCommand.class,
+      CheckVerb.class,
       ReplayCommand.class,
       ViewCommand.class,
       BugsCommand.class,
@@ -74,6 +76,7 @@ import picocli.CommandLine.ScopeType;
       RecoverCommand.class,
       UpgradeCommand.class,
       AclCommand.class,
+      GuardCommand.class,
       AddCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

@@ -42,17 +42,22 @@ final class Books {
   private void post(JsonNode transaction) {
     long total = 0;
     for (JsonNode op : transaction.get("ops")) {
-      if (op.get(0).asText().startsWith("ADD")) {
-        String key = op.get(1).asText();
-        total += op.get(2).asLong();
-        if (sums.merge(key, op.get(2).asLong(), Long::sum) < 0 && !key.equals(Payments.key("balance", Payments.BANK))) {
-          throw new IllegalStateException("an account is overdrawn by " + transaction);
-        }
+      String key = op.get(1).asText();
+      // A hold's end is a DEL of the hold, and an ADD of what was left.
+      long amount =
+          switch (op.get(0).asText()) {
+            case "ADD", "ADDMIN" -> op.get(2).asLong();
+            case "DEL" -> -sum(key);
+            default -> 0;
+          };
+      total += amount;
+      if (sums.merge(key, amount, Long::sum) < 0 && !key.equals(Payments.key("balance", Payments.BANK))) {
+        throw new IllegalStateException("an account is overdrawn by " + transaction);
       }
     }
     if (total != 0) {
       throw new IllegalStateException("money is made or lost by " + transaction);
     }
-    transactions++;
+    transactions += transaction.get("id").isNull() ? 0 : 1;
   }
 }

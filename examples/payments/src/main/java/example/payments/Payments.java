@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Accounts, payments and holds. Each is built once as a {@link Transaction}, which may then be sent
- * any number of times.
+ * Accounts, payments and holds. Each call takes its caller's idempotency key, and builds the same
+ * {@link Transaction} from the same arguments. So a call that is repeated, by any process and at any
+ * later time, gets the first one's outcome and moves no money.
  *
  * <pre>
  * open:{alice}             there once the account is open
  * balance:{alice}          what she can spend
- * held:{alice}             what her holds have set aside
- * hold:{alice}:name        the amount of a hold that is neither captured nor released
- * line:{alice}:time:id     a line of her statement
+ * hold:{alice}:name        what is left of a hold that has not ended
+ * lines:{alice}            her history, with a line for each change of her balance
  * balance:{bank}           less all that was paid in, so that the books add up to nothing
  * </pre>
  */
@@ -39,80 +39,83 @@ final class Payments {
     return kind + ":{" + account + "}";
   }
 
-  Outcome open(String account, long deposit) {
+  static String holdKey(String account, String hold) {
+    return key("hold", account) + ":" + hold;
+  }
+
+  Outcome open(String requestId, String account, long deposit) {
     Transaction opening =
-        begin(account, deposit)
+        begin(requestId, account)
             .ifAbsent(key("open", account))
             .set(key("open", account), "yes")
-            .add(key("balance", BANK), -deposit)
-            .add(key("balance", account), deposit);
-    return settle(withLine(opening, account, deposit, "opened"));
+            .add(key("balance", BANK), -positive(deposit));
+    return settle(credit(withLine(opening, BANK, "to " + account), account, deposit, "opened"));
   }
 
   /** Its receipt is the payer's new balance. */
-  Outcome pay(String from, String to, long amount) {
-    Transaction debit = begin(from, amount).addMin(key("balance", from), -amount, 0);
-    return settle(credit(withLine(debit, from, -amount, "to " + to), from, to, amount).get(key("balance", from)));
+  Outcome pay(String requestId, String from, String to, long amount) {
+    Transaction debit = debit(requestId, from, amount, "to " + to);
+    return settle(credit(debit, to, amount, "from " + from).get(key("balance", from)));
   }
 
-  Outcome hold(String account, String hold, long amount) {
+  /** The hold is named by its request. A repeat must bring the same time, so that is the caller's. */
+  Outcome hold(String requestId, String account, long amount, Instant until) {
     Transaction holding =
-        begin(account, amount)
-            .addMin(key("balance", account), -amount, 0)
-            .ifAbsent(holdKey(account, hold))
-            .set(holdKey(account, hold), Long.toString(amount))
-            .add(key("held", account), amount);
-    return settle(withLine(holding, account, -amount, "held for " + hold));
+        debit(requestId, account, amount, "held for " + requestId).add(holdKey(account, requestId), amount);
+    return settle(returning(holding, account, requestId, until));
   }
 
-  /** Of a capture and a release of one hold, only the first commits. */
-  Outcome capture(String account, String hold, long amount, String to) {
-    return settle(credit(endHold(account, hold, amount), account, to, amount));
+  /** Declined if the hold has ended, or has less. What it leaves stays on hold. */
+  Outcome capture(String requestId, String account, String hold, long amount, String to) {
+    Transaction debit = begin(requestId, account).addMin(holdKey(account, hold), -positive(amount), 0);
+    return settle(credit(debit, to, amount, "from " + account));
   }
 
-  Outcome release(String account, String hold, long amount) {
-    Transaction refund = endHold(account, hold, amount).add(key("balance", account), amount);
-    return settle(withLine(refund, account, amount, "released from " + hold));
+  /** Gives back what is left. Declined if the hold has ended. */
+  Outcome release(String requestId, String account, String hold) {
+    return settle(returning(begin(requestId, account), account, hold, Instant.EPOCH));
   }
 
   /** The first lines, oldest first. */
   List<String> statement(String account, int lines) {
-    return store.get(store.keys(key("line", account) + ":", lines)).stream().flatMap(Optional::stream).toList();
+    return store.history(key("lines", account)).oldest(lines).stream()
+        .map(line -> "%s %6d %s".formatted(line.time(), line.balance().orElseThrow(), line.text()))
+        .toList();
   }
 
-  private static Transaction begin(String account, long amount) {
-    if (amount <= 0) {
-      throw new IllegalArgumentException("an amount must be positive");
-    }
-    return Transaction.create(key("id", account));
+  /** With the account's hash tag, the id lives on a shard that the transaction needs anyway. */
+  private static Transaction begin(String requestId, String account) {
+    return Transaction.withId(key("id", account) + ":" + requestId);
+  }
+
+  private static Transaction debit(String requestId, String account, long amount, String text) {
+    return withLine(begin(requestId, account).addMin(key("balance", account), -positive(amount), 0), account, text);
   }
 
   /** It tests a key that never changes, so that credits to a busy account still run together. */
-  private static Transaction credit(Transaction debit, String from, String to, long amount) {
-    return withLine(debit.ifExists(key("open", to)).add(key("balance", to), amount), to, amount, "from " + from);
+  private static Transaction credit(Transaction debit, String account, long amount, String text) {
+    return withLine(debit.ifExists(key("open", account)).add(key("balance", account), amount), account, text);
   }
 
-  private static Transaction endHold(String account, String hold, long amount) {
-    return begin(account, amount)
-        .ifEquals(holdKey(account, hold), Long.toString(amount))
-        .delete(holdKey(account, hold))
-        .add(key("held", account), -amount);
+  private static Transaction returning(Transaction transaction, String account, String hold, Instant time) {
+    return transaction.returnAt(
+        holdKey(account, hold), time, key("balance", account), key("lines", account), "back from " + hold);
   }
 
-  private static String holdKey(String account, String hold) {
-    return key("hold", account) + ":" + hold;
+  private static Transaction withLine(Transaction transaction, String account, String text) {
+    return transaction.addEntry(key("lines", account), key("balance", account), text);
   }
 
-  private static Transaction withLine(Transaction transaction, String account, long amount, String text) {
-    long now = System.currentTimeMillis();
-    return transaction.set(
-        key("line", account) + ":" + now + ":" + transaction.id() + ":" + transaction.ops().size(),
-        "%s %+6d %s".formatted(Instant.ofEpochSecond(now / 1_000), amount, text));
+  private static long positive(long amount) {
+    if (amount <= 0) {
+      throw new IllegalArgumentException("an amount must be positive");
+    }
+    return amount;
   }
 
   /**
-   * Returns only what is certain. A real service would store the transaction before it sends it,
-   * commit an unknown one again later, and have someone check an uncertain one.
+   * Returns only what is certain. For an unknown outcome a real service would tell its caller to repeat
+   * the request, and it would have someone check an uncertain one.
    */
   private Outcome settle(Transaction transaction) {
     Outcome outcome = store.commit(transaction);

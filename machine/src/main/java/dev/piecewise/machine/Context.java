@@ -120,6 +120,23 @@ public interface Context {
   }
 
   /**
+   * Whether this node's disk is about to run out of space. The checker never says so. A machine may
+   * therefore use it only to drop a remote message, which the checker's network does too.
+   */
+  default boolean isDiskFull() {
+    return false;
+  }
+
+  /**
+   * Whether this node has no lease, so that nothing which it sends leaves it. Its peers' silence
+   * then says nothing about them. Use it to pace things, never for safety: the checker never says
+   * so.
+   */
+  default boolean lacksLease() {
+    return false;
+  }
+
+  /**
    * A pool's size, divided by the number of the node's machines that now draw on it. The checker
    * sets a limit only in runs that draw their settings.
    */

@@ -2,6 +2,7 @@ package dev.piecewise.machine;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -22,6 +23,14 @@ public interface Disk {
   /** Deletes from {@code from} up to but not including {@code to}. */
   record DeleteRange(Bytes from, Bytes to) implements Change {}
 
+  /**
+   * All the rows from {@code from} up to but not including {@code to}.
+   *
+   * @param rows puts, in the order of their keys. It is immutable and not copied here, so that a
+   *     {@linkplain Disk#pack packed} list stays packed
+   */
+  record Range(Bytes from, Bytes to, List<Change> rows, long sizeBytes) {}
+
   /** The value under a key, or null. */
   Object get(Bytes key);
 
@@ -33,6 +42,11 @@ public interface Disk {
   default boolean prefetch(List<Bytes> keys, Object reminder) {
     return false;
   }
+
+  /**
+   * Says whether many reads are to come, so that it may prepare. No read's result depends on it.
+   */
+  default void expectReads(boolean expected) {}
 
   /** The first {@code limit} rows from {@code from} up to but not including {@code to}. */
   List<Row> scan(Bytes from, Bytes to, int limit);
@@ -55,6 +69,32 @@ public interface Disk {
   default boolean tryToScanWhile(Bytes from, Bytes to, Predicate<Row> wantsMore, Object reminder) {
     scanWhile(from, to, wantsMore);
     return true;
+  }
+
+  /**
+   * If another thread can read a range, has it do so, returns true, and reminds with the result.
+   * That is <b>as of this call</b>. It ends at {@code to}, or else at the next row after the one
+   * that takes it to about {@code bytes}.
+   */
+  default boolean readInBackground(
+      Bytes from, Bytes to, int bytes, Function<Range, Object> reminder) {
+    return false;
+  }
+
+  /**
+   * As one write, replaces all of a range's rows and puts one more. Large ranges that follow each
+   * other may be stored in bulk, and then a read waits until that is done.
+   */
+  default void replace(Range range, Put last) {
+    var changes = new ArrayList<Change>(range.rows().size() + 1);
+    changes.add(new DeleteRange(range.from(), range.to()));
+    changes.addAll(range.rows());
+    write(changes, last);
+  }
+
+  /** Whether ranges are being replaced faster than they are stored, so that more should wait. */
+  default boolean isBacklogged() {
+    return false;
   }
 
   /** Makes the changes in order, as one write. */

@@ -13,6 +13,7 @@ import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.disk.RocksStore;
 import dev.piecewise.runtime.disk.Scrubber;
 import dev.piecewise.runtime.disk.SharedLog;
+import dev.piecewise.runtime.disk.TableSpace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -65,6 +66,7 @@ final class DataFolder implements AutoCloseable {
   private volatile boolean probeAwaitsLog;
   private volatile boolean replicated;
   private volatile boolean verified;
+  private volatile boolean full;
   private boolean warned;
   private final long place;
 
@@ -119,6 +121,10 @@ final class DataFolder implements AutoCloseable {
             new StartRefused("Cannot use " + folder + ": " + DurableFiles.explain(e) + ".", e);
       };
     }
+  }
+
+  SharedLog sharedLog() {
+    return (SharedLog) stores.get(StorageKind.SHARED_LOG);
   }
 
   static boolean hasStores(Path folder) {
@@ -196,6 +202,14 @@ final class DataFolder implements AutoCloseable {
     return watchdog != null && watchdog.isHung();
   }
 
+  boolean isFull() {
+    return full;
+  }
+
+  void setFull(boolean isFull) {
+    full = isFull;
+  }
+
   boolean isStalled() {
     return watchdog != null && watchdog.isStalled();
   }
@@ -260,7 +274,8 @@ final class DataFolder implements AutoCloseable {
   Disk disk(MachineBinding machineBinding, String name, Consumer<Object> synced) {
     DiskStore store = stores.get(machineBinding.storage());
     if (store == null) {
-      throw new IllegalStateException(machineBinding.main() + " is bound without storage");
+      throw new IllegalStateException(
+          machineBinding.main() + " is bound without storage: see MachineBinding.storing");
     }
     return store.disk(ownerOf(machineBinding, name), synced);
   }
@@ -270,10 +285,16 @@ final class DataFolder implements AutoCloseable {
         .adopt(ownerOf(machineBinding, name), sorted);
   }
 
-  long bytesForMerges() {
-    return stores.get(StorageKind.ROCKS_DB) instanceof RocksStore tables
-        ? tables.bytesForMerges()
-        : 0;
+  TableSpace tableSpace(Interface<?> main) {
+    return ((RocksStore) stores.get(StorageKind.ROCKS_DB)).space(ownerOf(main, ""));
+  }
+
+  boolean areTablesWarm() {
+    return !(stores.get(StorageKind.ROCKS_DB) instanceof RocksStore tables) || tables.isWarm();
+  }
+
+  void reclaimTableSpace() {
+    ((RocksStore) stores.get(StorageKind.ROCKS_DB)).reclaim();
   }
 
   List<String> tablesOf(Interface<?> main) {

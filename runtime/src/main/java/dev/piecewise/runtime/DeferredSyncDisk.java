@@ -4,7 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import java.util.List;
 
-/** A machine's part of the shared log, whose syncs start only when its loop's turn ends. */
+/** A machine's part of the shared log, whose syncs start only when its thread's turn ends. */
 record DeferredSyncDisk(Disk disk, MachineInstance owner) implements Disk {
   @Override
   public Object get(Bytes key) {

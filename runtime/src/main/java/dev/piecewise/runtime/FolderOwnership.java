@@ -28,7 +28,7 @@ public record FolderOwnership(Path folder, String owner) {
   private static final String FORMAT_NAME = "format 7";
   private static final String FORMAT = FORMAT_NAME + ", ";
 
-  /** A further claim, at which d98a959a and 0.1.0 refuse a folder. This release ignores it. */
+  /** A further claim, at which a release that knows no cluster version refuses the folder. */
   private static final String CLOSED = "format 8, closed to earlier releases";
 
   private static final Pattern SEALED = Pattern.compile("\\[(\\p{XDigit}{8})] ([^\n]*?) \\[\\1]");
@@ -63,22 +63,13 @@ public record FolderOwnership(Path folder, String owner) {
     new FolderOwnership(folder, ownerOf(node, to)).mend();
   }
 
-  /** For a folder that this process has claimed, and whose machines have not started. */
-  public static void closeToEarlierReleases(Path folder, int node, String cluster)
-      throws IOException {
-    new FolderOwnership(folder, ownerOf(node, cluster)).write(true);
-  }
-
   private List<String> claims() throws IOException {
-    return allClaims().stream().filter(claim -> !claim.equals(CLOSED)).toList();
-  }
 
-  private List<String> allClaims() throws IOException {
     var claims = new ArrayList<String>();
     for (String name : FILES) {
       claims.addAll(claimsIn(read(name)));
     }
-    return claims.stream().distinct().toList();
+    return claims.stream().filter(claim -> !claim.equals(CLOSED)).distinct().toList();
   }
 
   /**
@@ -116,11 +107,8 @@ public record FolderOwnership(Path folder, String owner) {
 
   /** Writes the claim wherever it is not whole. */
   void mend() throws IOException {
-    write(allClaims().contains(CLOSED));
-  }
 
-  private void write(boolean isClosed) throws IOException {
-    String text = ((isClosed ? seal(CLOSED) + "\n" : "") + seal(FORMAT + owner) + "\n").repeat(2);
+    String text = (seal(CLOSED) + "\n" + seal(FORMAT + owner) + "\n").repeat(2);
     for (String name : FILES) {
       if (!read(name).equals(text)) {
         Path draft = folder.resolve("owner.draft");

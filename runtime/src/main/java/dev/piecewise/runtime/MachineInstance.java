@@ -253,6 +253,16 @@ final class MachineInstance implements Context {
   }
 
   @Override
+  public boolean isDiskFull() {
+    return nodeServices.folder().isFull();
+  }
+
+  @Override
+  public boolean lacksLease() {
+    return !nodeServices.network().hasLease();
+  }
+
+  @Override
   public void nowHolds(String pool, long bytes) {
     MemoryPool.Share share = shares.get(pool);
     if (share != null) {

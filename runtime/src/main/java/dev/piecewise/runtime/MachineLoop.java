@@ -15,7 +15,9 @@ import java.util.concurrent.locks.LockSupport;
  * <p>A quiet loop blocks in its poll. A busy one that has caught up sleeps until its next
  * <em>round</em>, so each turn has more to batch, and no single message wakes it. A heavily loaded
  * one lends every queue but its own to a {@link Worker}, and still does all reading and writing. It
- * then sleeps before it writes, so that what the workers send goes out in the same writes.
+ * then waits for the workers before it writes, though not beyond the round, so that what they send
+ * goes out in the same writes. After that wait it polls once more and runs its own queue again,
+ * whose answers so gain a round. See journal/shorter-hops.md.
  */
 final class MachineLoop {
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -29,6 +31,12 @@ final class MachineLoop {
   private final List<RunQueue.Outcome> awaitingSync = new ArrayList<>();
   private Future<?> alarm;
   private long alarmNanos;
+
+  /** It has waited for its workers, and writes after the next poll. */
+  private boolean isWriteDue;
+
+  /** The loop's thread while it waits for its workers, and otherwise null. */
+  private volatile Thread awaitingWorkers;
 
   MachineLoop(
       RunQueue ownQueue,
@@ -50,49 +58,77 @@ final class MachineLoop {
         return true;
       }
     }
-    return ownQueue.hasWork();
+    return isWriteDue || ownQueue.hasWork();
   }
 
   /** Takes a turn, and returns when the sockets should be polled again. */
   void turn() {
     try {
       long startNanos = System.nanoTime();
-      boolean caughtUp = runQueues(startNanos);
-      if (nodeServices.health().hasEnded()) {
+      if (isWriteDue) {
+        isWriteDue = false;
+        boolean caughtUp = runHere(ownQueue, startNanos);
+        caughtUp &= collectFromWorkers();
+        endRound(startNanos, caughtUp);
         return;
       }
-      startSync();
-      outbox.flush();
-      setAlarm();
-      markIfSlow("runtime: slow turns", System.nanoTime() - startNanos);
-      if (caughtUp) {
-        awaitNextRound();
+      boolean caughtUp = runQueues(startNanos);
+      if (caughtUp && isAnyWorkerRunning()) {
+        markIfSlow(System.nanoTime() - startNanos);
+        awaitWorkers();
+        isWriteDue = true;
+      } else {
+        boolean workersCaughtUp = collectOrLendAgain(startNanos);
+        endRound(startNanos, caughtUp && workersCaughtUp);
       }
-      rounds.beginRound(System.nanoTime());
     } catch (RuntimeException | Error e) {
       nodeServices.health().fail(e);
-    } finally {
-      outbox.discard();
     }
+  }
+
+  private void endRound(long startNanos, boolean sleeps) {
+    if (nodeServices.health().hasEnded()) {
+      return;
+    }
+    startSync();
+    outbox.flush();
+    setAlarm();
+    markIfSlow(System.nanoTime() - startNanos);
+    if (sleeps) {
+      awaitNextRound();
+    }
+    rounds.beginRound(System.nanoTime());
   }
 
   /** Returns whether nothing is left that this thread should do at once. */
   private boolean runQueues(long startNanos) {
+    collectFromWorkers();
     for (Worker worker : workers) {
-      if (worker.isDone()) {
-        collect(worker);
-      }
       lendIfLoaded(worker, startNanos);
     }
     boolean caughtUp = runHere(ownQueue, startNanos);
     for (Worker worker : workers) {
-      if (worker.isIdle() || worker.tryToTakeBack()) {
+      if (worker.isIdle() || (rounds.areWorkersCrowdedOut() && worker.tryToTakeBack())) {
         caughtUp &= runHere(worker.queue, startNanos);
       }
     }
-    if (caughtUp && isAnyWorkerRunning()) {
-      awaitNextRound();
+    return caughtUp;
+  }
+
+  /** Returns whether the queues of those that were done have caught up. */
+  private boolean collectFromWorkers() {
+    boolean caughtUp = true;
+    for (Worker worker : workers) {
+      if (worker.isDone()) {
+        caughtUp &= collect(worker);
+      }
     }
+    return caughtUp;
+  }
+
+  /** Returns false if a worker's queue is left with more for this thread to do. */
+  private boolean collectOrLendAgain(long startNanos) {
+    boolean caughtUp = true;
     for (Worker worker : workers) {
       if (worker.isDone()) {
         // One that began in an earlier turn has not seen this turn's arrivals.
@@ -121,21 +157,26 @@ final class MachineLoop {
   }
 
   private boolean runHere(RunQueue queue, long nowNanos) {
-    return !queue.isDue(nowNanos) || account(queue.run(outbox));
+    if (!queue.isDue(nowNanos)) {
+      return true;
+    }
+    RunQueue.Outcome outcome = queue.run(outbox);
+    // The round ends before this queue is next lent, so its syncs keep their order.
+    if (!outcome.afterSync().isEmpty()) {
+      awaitingSync.add(outcome);
+    }
+    return account(outcome);
   }
 
   private boolean collect(Worker worker) {
     RunQueue.Outcome outcome = worker.collect(outbox);
-    markIfSlow("runtime: slow turns", outcome.nanos());
+    markIfSlow(outcome.nanos());
     return account(outcome);
   }
 
   /** Returns whether the queue has caught up. */
   private boolean account(RunQueue.Outcome outcome) {
     rounds.count(outcome.peerMessages(), outcome.nanos());
-    if (!outcome.afterSync().isEmpty()) {
-      awaitingSync.add(outcome);
-    }
     return outcome.caughtUp();
   }
 
@@ -143,26 +184,43 @@ final class MachineLoop {
     if (awaitingSync.isEmpty()) {
       return;
     }
-    List<RunQueue.Outcome> waiting = List.copyOf(awaitingSync);
+    LogSync.start(List.copyOf(awaitingSync), nodeServices);
     awaitingSync.clear();
-    long startNanos = System.nanoTime();
-    Runnable synced =
-        () -> {
-          waiting.forEach(it -> it.queue().post(Inbox.Kind.LOCAL, it.afterSync(), 0));
-          markIfSlow("runtime: slow syncs", System.nanoTime() - startNanos);
-        };
-    nodeServices.folder().sync(StorageKind.SHARED_LOG, synced);
   }
 
-  private void markIfSlow(String mark, long nanos) {
+  private void markIfSlow(long nanos) {
     if (nanos >= SLOW_NANOS) {
-      nodeServices.health().mark(mark);
+      nodeServices.health().mark("runtime: slow turns");
     }
   }
 
   /** Sleeps outside the event loop's own wait, where no socket and no other thread wakes it. */
   private void awaitNextRound() {
-    LockSupport.parkNanos(rounds.nextRoundNanos() - System.nanoTime());
+    while (nanosToNextRound() > 0) {
+      LockSupport.parkNanos(nanosToNextRound());
+    }
+  }
+
+  /** The same, but the last worker to end wakes it. */
+  private void awaitWorkers() {
+    awaitingWorkers = Thread.currentThread();
+    while (isAnyWorkerRunning() && nanosToNextRound() > 0) {
+      LockSupport.parkNanos(nanosToNextRound());
+    }
+    awaitingWorkers = null;
+  }
+
+  private long nanosToNextRound() {
+    return rounds.nextRoundNanos() - System.nanoTime();
+  }
+
+  /** Each worker calls this on its own thread, once it is done. */
+  void onWorkerDone() {
+    executor.interruptPoll();
+    Thread waiter = awaitingWorkers;
+    if (waiter != null && !isAnyWorkerRunning()) {
+      LockSupport.unpark(waiter);
+    }
   }
 
   /** A queue that is lent has its timers looked at when it comes back. */

@@ -26,16 +26,14 @@ final class MachineLoopGroup {
   /** Those of the workers, or else the loops' own. */
   private final List<RunQueue> queuesByName;
 
+  private final NodeServices nodeServices;
+
+  /** Null until a machine is placed {@link #apart}. */
+  private RunQueue queueApart;
+
   MachineLoopGroup(NodeSettings settings, NodeServices nodeServices, InboundDispatcher dispatcher) {
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            settings.eventLoops, new DefaultThreadFactory("loop"), Transport.handlers()) {
-          @Override
-          protected IoEventLoop newChild(
-              Executor threads, IoHandlerFactory transport, Object... unused) {
-            return new TurnEventLoop(this, threads, transport);
-          }
-        };
+    this.nodeServices = nodeServices;
+    eventLoops = newLoops(settings.eventLoops, "loop");
     var workerThreads = new DefaultThreadFactory("loop-worker");
     for (EventExecutor each : eventLoops) {
       var loop = (TurnEventLoop) each;
@@ -43,22 +41,46 @@ final class MachineLoopGroup {
       List<Worker> itsWorkers =
           Stream.generate(() -> new RunQueue(loop, nodeServices))
               .limit(settings.workersPerLoop)
-              .map(it -> new Worker(it, outbox.newBranch(), nodeServices.health(), workerThreads))
+              .map(it -> new Worker(it, outbox.newBranch(), nodeServices, workerThreads))
               .toList();
       workers.addAll(itsWorkers);
       ownQueues.add(new RunQueue(loop, nodeServices));
-      var rounds =
-          new RoundTimer(
-              settings.eventLoops,
-              RoundTimer.Extension.forThisProcess(),
-              ProcessorLoad.SYSTEM,
-              System.nanoTime());
-      loop.start(new MachineLoop(ownQueues.getLast(), itsWorkers, rounds, outbox, nodeServices));
+      RoundTimer rounds = newRoundTimer(settings.eventLoops);
+      var machineLoop =
+          new MachineLoop(ownQueues.getLast(), itsWorkers, rounds, outbox, nodeServices);
+      itsWorkers.forEach(worker -> worker.start(machineLoop::onWorkerDone));
+      loop.start(machineLoop);
     }
     queues.addAll(ownQueues);
     workers.forEach(worker -> queues.add(worker.queue));
     queuesByName = workers.isEmpty() ? ownQueues : queues.subList(ownQueues.size(), queues.size());
-    workers.forEach(Worker::start);
+  }
+
+  private static EventLoopGroup newLoops(int count, String name) {
+    return new MultiThreadIoEventLoopGroup(
+        count, new DefaultThreadFactory(name), Transport.handlers()) {
+      @Override
+      protected IoEventLoop newChild(
+          Executor threads, IoHandlerFactory transport, Object... unused) {
+        return new TurnEventLoop(this, threads, transport);
+      }
+    };
+  }
+
+  private static RoundTimer newRoundTimer(int loops) {
+    return new RoundTimer(
+        loops, RoundTimer.Extension.forThisProcess(), ProcessorLoad.SYSTEM, System.nanoTime());
+  }
+
+  /** See {@link MachineBinding#placedApart}. */
+  synchronized RunQueue apart() {
+    if (queueApart == null) {
+      var loop = (TurnEventLoop) newLoops(1, "loop-apart").next();
+      queueApart = new RunQueue(loop, nodeServices);
+      FrameBatcher outbox = nodeServices.network().newOutbox();
+      loop.start(new MachineLoop(queueApart, List.of(), newRoundTimer(1), outbox, nodeServices));
+    }
+    return queueApart;
   }
 
   EventLoopGroup eventLoops() {
@@ -97,5 +119,12 @@ final class MachineLoopGroup {
   void close() {
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     workers.forEach(Worker::close);
+    RunQueue apart;
+    synchronized (this) {
+      apart = queueApart;
+    }
+    if (apart != null) {
+      apart.loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
   }
 }

@@ -14,7 +14,7 @@ final class MachineRegistry {
   static final String UNDELIVERABLE = "runtime: messages to nobody";
 
   private final Map<Interface<?>, MachineBinding> bindings = new HashMap<>();
-  private final Map<Ref<?>, MachineInstance> cells = new ConcurrentHashMap<>();
+  private final Map<String, Namesakes> byName = new ConcurrentHashMap<>();
   private final Map<Interface<?>, Map<String, RunQueue>> placements = new HashMap<>();
 
   /** Random, so that no name is used again after a restart, even on an old or empty disk. */
@@ -45,14 +45,8 @@ final class MachineRegistry {
 
   /** Null if nothing runs there. */
   MachineInstance find(Ref<?> address) {
-    return cells.get(address);
-  }
-
-  <M> List<Ref<M>> serving(Interface<M> face) {
-    return cells.keySet().stream()
-        .filter(it -> it.face().equals(face))
-        .map(it -> it.as(face))
-        .toList();
+    Namesakes namesakes = byName.get(address.name());
+    return namesakes == null ? null : namesakes.find(address.face(), address.node());
   }
 
   MachineBinding bindingOf(Interface<?> face) {
@@ -71,8 +65,9 @@ final class MachineRegistry {
         throw new IllegalArgumentException("node " + services.node() + " cannot make " + address);
       }
       MachineBinding machineBinding = bindingOf(address.face());
-      if (!cells.containsKey(address)) {
-        created.add(add(machineBinding, address.name(), place(machineBinding, address.name())));
+      if (find(address) == null) {
+        created.add(
+            add(machineBinding, address.name().intern(), place(machineBinding, address.name())));
       }
     }
     return created;
@@ -87,25 +82,24 @@ final class MachineRegistry {
   }
 
   synchronized void remove(MachineInstance machineInstance) {
-    for (Interface<?> face : machineInstance.machineBinding.faces()) {
-      cells.remove(machineInstance.address.as(face));
-    }
+    byName.computeIfPresent(
+        machineInstance.address.name(), (_, namesakes) -> namesakes.without(machineInstance));
   }
 
   private MachineInstance add(MachineBinding machineBinding, String name, RunQueue runQueue) {
     var machineInstance =
         new MachineInstance(
             machineBinding.main().at(services.node(), name), machineBinding, runQueue, services);
-    for (Interface<?> face : machineBinding.faces()) {
-      cells.put(machineInstance.address.as(face), machineInstance);
-    }
+    byName.merge(name, Namesakes.of(machineInstance), Namesakes::with);
     return machineInstance;
   }
 
   /** A name keeps its loop for good, so a disk never has two threads. */
   private RunQueue place(MachineBinding machineBinding, String name) {
-    if (machineBinding.isPlacedByName()) {
+    if (machineBinding.placing() == MachineBinding.Placing.BY_NAME) {
       return machineLoopGroup.byName(name);
+    } else if (machineBinding.placing() == MachineBinding.Placing.APART) {
+      return machineLoopGroup.apart();
     }
     Map<String, RunQueue> placed =
         placements.computeIfAbsent(machineBinding.main(), _ -> new HashMap<>());

@@ -6,6 +6,8 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.disk.SharedLog;
+import dev.piecewise.runtime.disk.TableSpace;
 import dev.piecewise.runtime.net.Network;
 import dev.piecewise.runtime.record.Recorder;
 import dev.piecewise.runtime.record.RecordingScope;
@@ -22,11 +24,14 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -195,11 +200,6 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** Sends to each of this node's machines with an interface, even one that has yet to start. */
-  public <M> void sendToAll(Interface<M> face, M message) {
-    machineRegistry.serving(face).forEach(to -> send(to, message));
-  }
-
   /** Stops a machine, if it runs, once it has handled what this thread sent it. */
   public void stop(Ref<?> machine) {
     stop(machine, () -> {});
@@ -290,6 +290,16 @@ public final class Node implements AutoCloseable {
     return folder.place();
   }
 
+  /** See {@link SharedLog#onBlockSynced}. */
+  public void onLogSynced(LongConsumer listener) {
+    folder.sharedLog().onBlockSynced(listener);
+  }
+
+  /** See {@link SharedLog#endedWith}. */
+  public boolean logEndedWith(long stamp) {
+    return folder.sharedLog().endedWith(stamp);
+  }
+
   /** The names of the machines with this main interface that have ever stored a row in RocksDB. */
   public List<String> tablesOf(Interface<?> main) {
     return folder.tablesOf(main);
@@ -305,14 +315,29 @@ public final class Node implements AutoCloseable {
     folder.noteReplicated();
   }
 
+  /** Sets what machines are told by {@link dev.piecewise.machine.Context#isDiskFull}. */
+  public void setDiskFull(boolean isFull) {
+    folder.setFull(isFull);
+  }
+
   /** Whether a write to the folder has been waiting for seconds. */
   public boolean isDiskHung() {
     return folder.isHung();
   }
 
-  /** See {@link dev.piecewise.runtime.disk.RocksStore#bytesForMerges}. */
-  public long bytesForMerges() {
-    return folder.bytesForMerges();
+  /** See {@link dev.piecewise.runtime.disk.RocksStore#space}. */
+  public TableSpace tableSpace(Interface<?> main) {
+    return folder.tableSpace(main);
+  }
+
+  /** See {@link dev.piecewise.runtime.disk.RocksStore#isWarm}. */
+  public boolean areTablesWarm() {
+    return folder.areTablesWarm();
+  }
+
+  /** See {@link dev.piecewise.runtime.disk.RocksStore#reclaim}. */
+  public void reclaimTableSpace() {
+    folder.reclaimTableSpace();
   }
 
   /** Whether the last attempt to reach a peer failed. */
@@ -325,6 +350,11 @@ public final class Node implements AutoCloseable {
     return network.heard();
   }
 
+  /** See {@link Network#brokenLinks}. */
+  public SortedMap<Integer, Integer> brokenLinks() {
+    return network.brokenLinks();
+  }
+
   /** Says where a new or moved peer listens, or with null that it is not to be dialled. */
   public void meet(int peer, InetSocketAddress address) {
     network.meet(peer, address);
@@ -335,14 +365,19 @@ public final class Node implements AutoCloseable {
     network.exclude(peers, exempt);
   }
 
+  /** See {@link Network#pace}. It is called before {@link #start}. */
+  public void pace(Predicate<Object> isBroadcast) {
+    network.pace(isBroadcast);
+  }
+
   /** See {@link Network#restrict}. */
-  public void restrict(Predicate<Interface<?>> condition) {
+  public void restrict(Predicate<Object> condition) {
     network.restrict(condition);
   }
 
-  /** See {@link Network#roundTrip}. */
-  public CompletableFuture<Void> roundTrip(int peer) {
-    return network.roundTrip(peer);
+  /** See {@link Network#sendOnlyWhile}. It may be called before {@link #start}. */
+  public void sendOnlyWhile(BooleanSupplier isLeaseHeld) {
+    network.sendOnlyWhile(isLeaseHeld);
   }
 
   /** See {@link Network#reviewPeers}. */

@@ -36,7 +36,7 @@ public final class NodeSettings {
   boolean replicated;
   Set<Interface<?>> local = Set.of();
   Set<Interface<?>> urgent = Set.of();
-  Consumer<Throwable> onFailure = _ -> Runtime.getRuntime().halt(1);
+  Consumer<Throwable> onFailure = NodeSettings::explainAndHalt;
 
   private ClusterSecret clusterSecret = ClusterSecret.draw();
   private PeerSockets sockets;
@@ -169,6 +169,17 @@ public final class NodeSettings {
   public NodeSettings onFailure(Consumer<Throwable> handler) {
     onFailure = handler;
     return this;
+  }
+
+  /** The node has logged the cause, but a program need not have any provider for SLF4J. */
+  private static void explainAndHalt(Throwable cause) {
+    try {
+      System.err.print("A Piecewise node has failed, so this process halts: ");
+      cause.printStackTrace();
+      System.err.flush();
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
   }
 
   public Consumer<Throwable> onFailure() {

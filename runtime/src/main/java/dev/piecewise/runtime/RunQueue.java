@@ -137,6 +137,11 @@ final class RunQueue {
     renewLists();
     boolean tookAll = admit(startNanos);
     runHandlers(outbox);
+    if (tookAll && ready.isEmpty() && !local.isEmpty()) {
+      // Mostly syncs that have ended meanwhile, whose acknowledgements would wait a whole round.
+      tookAll = local.drainTo(ready, TURN_ARRIVALS) < TURN_ARRIVALS;
+      runHandlers(outbox);
+    }
     crossQueueBatch.flush();
     return new Outcome(
         this, afterSync, peerMessages, System.nanoTime() - startNanos, tookAll && ready.isEmpty());

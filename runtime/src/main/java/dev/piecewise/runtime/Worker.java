@@ -1,6 +1,7 @@
 package dev.piecewise.runtime;
 
 import dev.piecewise.runtime.net.FrameBatcher;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicReference;
@@ -24,22 +25,25 @@ final class Worker {
 
   final RunQueue queue;
   private final FrameBatcher outbox;
-  private final NodeHealth health;
+  private final NodeServices nodeServices;
   private final Thread thread;
   private final AtomicReference<State> state = new AtomicReference<>(State.IDLE);
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile boolean closing;
+  private Runnable onDone;
   private long lentAtNanos;
   private RunQueue.Outcome outcome;
 
-  Worker(RunQueue queue, FrameBatcher outbox, NodeHealth health, ThreadFactory threads) {
+  Worker(RunQueue queue, FrameBatcher outbox, NodeServices nodeServices, ThreadFactory threads) {
     this.queue = queue;
     this.outbox = outbox;
-    this.health = health;
+    this.nodeServices = nodeServices;
     thread = threads.newThread(this::work);
   }
 
-  void start() {
+  /** {@code onDone} runs on this worker's thread, after each run. */
+  void start(Runnable onDone) {
+    this.onDone = onDone;
     thread.start();
   }
 
@@ -84,7 +88,7 @@ final class Worker {
         }
       }
     } catch (RuntimeException | Error e) {
-      health.fail(e);
+      nodeServices.health().fail(e);
     } finally {
       ended.complete(null);
     }
@@ -92,8 +96,12 @@ final class Worker {
 
   private void runOnce() {
     outcome = queue.run(outbox);
+    // The loop would ask only at the end of its round.
+    if (!outcome.afterSync().isEmpty() && !nodeServices.health().hasEnded()) {
+      LogSync.start(List.of(outcome), nodeServices);
+    }
     state.set(State.DONE);
-    queue.loop.interruptPoll();
+    onDone.run();
   }
 
   /** Returns once no handler runs. The loop must have ended. */
@@ -101,6 +109,5 @@ final class Worker {
     closing = true;
     LockSupport.unpark(thread);
     ended.join();
-    outbox.discard();
   }
 }

@@ -127,6 +127,8 @@ class ContextTest {
 
   @Test
   void aHandlersSendsFindTheMachinesThatItCreates() throws InterruptedException {
+    // The roots start by themselves, and must have done so before the next line.
+    List.of(A, B, BESIDE_A, STORED).forEach(root -> ask(node, root, Context::self));
     stage.onStart = context -> context.send(context.self(ALIAS), "started");
     Ref<Object> child = ALIAS.at(0, "child");
     tell(

@@ -15,6 +15,8 @@ final class Puppet implements Machine<Object> {
   static final Interface<Object> BY_NAME = Interface.of("by name", Object.class);
   static final Interface<Object> NAMESAKE = Interface.of("namesake", Object.class);
 
+  static final Interface<Object> APART = Interface.of("apart", Object.class);
+
   interface Order extends Consumer<Context> {}
 
   record Heard(Ref<?> by, Object input) {}

@@ -6,6 +6,7 @@ import static dev.piecewise.runtime.Stage.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -19,6 +20,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -84,6 +86,44 @@ class RemoteLinkTest {
 
     tell(here, HERE, context -> context.onSuspicion(1, "suspected"));
     stage.expect("suspected");
+  }
+
+  @Test
+  void aNodeWithoutALeaseHearsAndSendsNothingSoItIsSuspected() throws InterruptedException {
+    Node here = startPatient(HERE);
+    Node there = stage.start(stage.settings(1), THERE);
+    var lease = new AtomicBoolean(true);
+    here.sendOnlyWhile(lease::get);
+    here.send(THERE, "leased");
+    stage.expect("leased");
+
+    lease.set(false);
+    assertThat(Stage.ask(here, HERE, Context::lacksLease)).isTrue();
+    here.send(THERE, "dropped");
+    there.send(HERE, "heard");
+    stage.expect("heard");
+    tell(there, THERE, context -> context.onSuspicion(0, "suspected"));
+    stage.expect("suspected");
+
+    lease.set(true);
+    here.send(THERE, "leased again");
+    stage.expect("leased again");
+  }
+
+  @Test
+  void aMachineThatIsPlacedApartRunsAndSyncsWhileEveryLoopIsHeldUp() throws InterruptedException {
+    Ref<Object> apart = Puppet.APART.at(0);
+    Node here = stage.start(stage.settings(0), apart);
+    var held = new Semaphore(0);
+    here.eventLoops().forEach(loop -> loop.execute(held::acquireUninterruptibly));
+    try {
+      tell(here, apart, context -> context.setTimer("timer", Duration.ofMillis(1)));
+      stage.expect("timer");
+      tell(here, apart, context -> context.disk().sync("synced"));
+      stage.expect("synced");
+    } finally {
+      held.release(Integer.MAX_VALUE);
+    }
   }
 
   @Test

@@ -38,6 +38,14 @@ class RoundTimerTest {
   }
 
   @Test
+  void aLoopWaitsForItsWorkersUnlessTheProcessorsAreCrowded() {
+    afterASecondOf(30_000, 0.7, 0.6);
+    assertThat(timer.areWorkersCrowdedOut()).isFalse();
+    afterASecondOf(30_000, 0.7, 0.9);
+    assertThat(timer.areWorkersCrowdedOut()).isTrue();
+  }
+
+  @Test
   void workersHelpUntilTheLoadIsWellBelowWhereTheyBegan() {
     afterASecondOf(30_000, 0.4, 0);
     assertThat(timer.needsWorkers()).isFalse();

@@ -74,6 +74,9 @@ final class Stage implements AutoCloseable {
             List.of(
                 MachineBinding.of(puppets, ON_LOOP, ALIAS).storing(StorageKind.SHARED_LOG),
                 MachineBinding.of(puppets, Puppet.NAMESAKE).placedByName(),
+                MachineBinding.of(puppets, Puppet.APART)
+                    .storing(StorageKind.SHARED_LOG)
+                    .placedApart(),
                 MachineBinding.of(puppets, BY_NAME).storing(StorageKind.SHARED_LOG).placedByName(),
                 MachineBinding.of(puppets, ON_STORAGE).storing(StorageKind.ROCKS_DB)));
     nodes.add(node);

@@ -123,6 +123,29 @@ class WorkerTest {
   }
 
   @Test
+  void whatArrivesFromThisNodeDuringAWorkersRunNeedsNoFurtherRound() throws Exception {
+    var workerGoesOn = new Semaphore(0);
+    var loopGoesOn = new Semaphore(0);
+    var loopIsHeld = new CompletableFuture<Void>();
+    onWorker(_ -> workerGoesOn.acquireUninterruptibly());
+    tell(
+        node,
+        OWN,
+        _ -> {
+          loopIsHeld.complete(null);
+          loopGoesOn.acquireUninterruptibly();
+        });
+    try {
+      loopIsHeld.get();
+      node.send(LENT, "meanwhile");
+      workerGoesOn.release();
+      stage.expect("meanwhile");
+    } finally {
+      loopGoesOn.release();
+    }
+  }
+
+  @Test
   void whatALoopAndItsWorkerSendInOneTurnAllArrives() throws Exception {
     var sent = new HashSet<Object>();
     // Frames that merge, frames too full to, and more than an outbox gathers.

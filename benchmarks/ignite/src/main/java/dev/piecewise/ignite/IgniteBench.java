@@ -13,8 +13,8 @@ import dev.piecewise.cli.bench.RateSweepReport;
 import dev.piecewise.store.admin.Exit;
 import dev.piecewise.store.admin.Folders;
 import dev.piecewise.store.client.Cluster;
-import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.ResourceUsage;
+import dev.piecewise.runtime.codec.Json;
+import dev.piecewise.store.frontend.monitor.ResourceUsage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -124,7 +124,8 @@ public final class IgniteBench implements Callable<Integer> {
     if (json) {
       out.println(Json.write(report));
     } else {
-      report.print(out);
+      report.printFigures(out);
+      report.printSummary(out);
     }
     return report.auditPassed() ? Exit.HELD : Exit.FAILED;
   }
@@ -154,7 +155,7 @@ public final class IgniteBench implements Callable<Integer> {
               0,
               Map.of(),
               HostUsage.UNKNOWN);
-      return new RateSweepReport.Step(traffic, loadStatistics, costs);
+      return new RateSweepReport.Step((int) traffic.transfersPerSecond(), loadStatistics, costs);
     }
   }
 

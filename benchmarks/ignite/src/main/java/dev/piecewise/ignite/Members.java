@@ -2,7 +2,7 @@ package dev.piecewise.ignite;
 
 import dev.piecewise.store.admin.Exit;
 import dev.piecewise.store.admin.Folders;
-import dev.piecewise.store.server.node.ResourceUsage;
+import dev.piecewise.store.frontend.monitor.ResourceUsage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -15,6 +15,7 @@ import java.security.ProtectionDomain;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -27,6 +28,8 @@ import javax.management.ObjectName;
 public final class Agent {
   /** Given by name, since to mention the class would load it. */
   static final String HOOKS = Agent.class.getPackageName() + ".Hooks";
+
+  static final List<String> UNHOOKED = new CopyOnWriteArrayList<>();
 
   private static Instrumentation instrumentation;
   private static MethodHandles.Lookup trusted;
@@ -78,6 +81,11 @@ public final class Agent {
   public static void transformFirst(ClassFileTransformer transformer) {
     install();
     instrumentation.addTransformer(transformer, false);
+  }
+
+  /** The loaded classes that could take no hook at all, so that nothing tells who runs them. */
+  public static List<String> unhookedClasses() {
+    return List.copyOf(UNHOOKED);
   }
 
   /** A lookup that can reach every member of every class. */

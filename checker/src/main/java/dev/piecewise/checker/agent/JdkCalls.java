@@ -79,9 +79,10 @@ enum JdkCalls {
 
   private static final Pattern REFLECTIVE_CALLS =
       anyOf(
-          "java/lang/Class\\.(forName|get(Declared)?(Methods?|Constructors?|Field))\\(",
+          "java/lang/Class\\.(forName|get(Declared)?(Methods?|Constructors?|Fields?))\\(",
+          "java/util/concurrent/atomic/\\w+FieldUpdater\\.newUpdater\\(",
           "java/lang/invoke/MethodHandles\\$Lookup\\.(find(Static|Virtual|Constructor)"
-              + "|findStaticGetter|unreflect(Constructor|Getter)?)\\(");
+              + "|find(Static)?([GS]etter|VarHandle)|unreflect(Constructor|[GS]etter|VarHandle)?)\\(");
 
   private static final Map<String, JdkCalls> KNOWN = new ConcurrentHashMap<>();
 

@@ -22,6 +22,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Judges the hooks that fire on one thread, between {@link #begin} and {@link #end}. It notes the
@@ -278,6 +279,13 @@ public final class NondeterminismDetector {
       case CALLS_UNKNOWN -> reportUnknown((String) subject);
       case REFLECTS -> reflects(subject);
       case USES_CLASS -> uses((Class<?>) subject, (String) detail);
+      case ENTERS_STATEFUL -> comparesStatics((Class<?>) subject);
+      case ENTERS_UNWATCHED -> {
+        StaticUses uses = ((WatchedThread) Thread.currentThread()).staticUses();
+        if (uses != null) {
+          uses.enteredUnwatched((Class<?>) subject);
+        }
+      }
       case MAKES_THREAD -> throw new AssertionError("a new thread is only marked");
       case STREAMS, SWAPS_REFERENCE -> throw new AssertionError("its subject is replaced");
     }
@@ -319,8 +327,32 @@ public final class NondeterminismDetector {
   private void readsStatic(String field, Object value) {
     StaticUses uses = staticUses();
     if (uses != null && !uses.readAgain(field) && !isInitializing(CallStack.now())) {
-      uses.read(field, value);
+      uses.read(field, value).forEach(this::comparesStatics);
     }
+  }
+
+  /**
+   * From now on, the search compares all of this class's static fields, however they are reached.
+   */
+  private void comparesStatics(Class<?> type) {
+    StaticUses uses = staticUses();
+    if (uses == null
+        || uses.compares(type)
+        || CodeOrigin.of(type) != CodeOrigin.USER
+        || isInitializing(CallStack.now())) {
+      return;
+    }
+    state = State.WATCHING;
+    try {
+      var _ = Class.forName(type.getName(), true, type.getClassLoader());
+    } catch (ClassNotFoundException _) {
+      // It is hidden, and the first read of a field initializes it.
+    } catch (LinkageError _) {
+      return; // No code can use its fields either.
+    } finally {
+      state = State.OFF;
+    }
+    uses.compare(type).forEach(this::comparesStatics);
   }
 
   private void writesStatic(String field) {
@@ -378,7 +410,12 @@ public final class NondeterminismDetector {
   private void reflects(Object found) {
     switch (found) {
       case Class<?> type -> uses(type, null);
-      case Field field -> uses(field.getDeclaringClass(), field.getName());
+      case Field field -> {
+        comparesStatics(field.getDeclaringClass());
+        uses(field.getDeclaringClass(), field.getName());
+      }
+      case Field[] fields ->
+          Stream.of(fields).map(Field::getDeclaringClass).forEach(this::comparesStatics);
       case Executable[] members -> lists(members);
       case Method method ->
           looksUp(
@@ -393,7 +430,8 @@ public final class NondeterminismDetector {
           // It is no plain member, and so none of the JDK's clocks.
         }
       }
-      case null, default -> {}
+      case null -> {}
+      default -> FieldHandles.classesBehind(found).forEach(this::comparesStatics);
     }
   }
 

@@ -23,16 +23,16 @@ final class StateHooks {
   private final MethodCode instructions;
   private final Callees callees;
   private final SwapHooks swapHooks;
+  private final boolean watchesIdentity;
   private final boolean definesEquality;
   private final Predicate<FieldInstruction> mayHoldEnumState;
   private int next;
 
   StateHooks(ClassModel type, MethodModel method, ClassLoader loader) {
-    // Class files from before records are of general libraries, whose caches are no machine's
-    // state.
+    // Class files from before records are of general libraries, which use == as a short cut.
+    watchesIdentity = type.majorVersion() >= ClassFile.JAVA_16_VERSION;
     boolean watched =
         method.code().isPresent()
-            && type.majorVersion() >= ClassFile.JAVA_16_VERSION
             && !method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME);
     instructions = new MethodCode(watched ? method.code().orElseThrow() : List.of());
     callees = new Callees(loader);
@@ -44,7 +44,10 @@ final class StateHooks {
             && method.methodName().equalsString(ConstantDescs.INIT_NAME);
     mayHoldEnumState = access -> !makesConstant && EnumFields.mayHoldState(access, type, loader);
     swapHooks =
-        new SwapHooks(type.thisClass().asInternalName() + '.' + name, instructions, callees);
+        new SwapHooks(
+            type.thisClass().asInternalName() + '.' + name,
+            watchesIdentity ? instructions : new MethodCode(List.of()),
+            callees);
   }
 
   static boolean areNeededIn(ClassModel type, ClassLoader loader) {
@@ -95,7 +98,9 @@ final class StateHooks {
     Instruction instruction = instructions.get(at);
     Opcode opcode = instruction.opcode();
     if (opcode == Opcode.IF_ACMPEQ || opcode == Opcode.IF_ACMPNE) {
-      return isOwnShortcut(at) || SymbolicRun.isHarmless(instructions, callees, at)
+      return !watchesIdentity
+              || isOwnShortcut(at)
+              || SymbolicRun.isHarmless(instructions, callees, at)
           ? null
           : Trap.COMPARES;
     } else if (opcode == Opcode.PUTSTATIC) {

@@ -67,7 +67,11 @@ enum Trap {
   /** Reflection has found the subject: a class, a member, a handle or an array of members. */
   REFLECTS,
   /** Code of the subject, a class, runs. Or the static field that the detail names was read. */
-  USES_CLASS;
+  USES_CLASS,
+  /** Code of the subject runs, a class with a static field that is not final. */
+  ENTERS_STATEFUL,
+  /** Code of the subject runs, a class that has no room for other hooks. */
+  ENTERS_UNWATCHED;
 
   static final ClassDesc HOOKS = ClassDesc.of(Agent.HOOKS);
 

@@ -6,6 +6,7 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.FieldRefEntry;
@@ -22,6 +23,7 @@ import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
+import java.lang.reflect.AccessFlag;
 import java.security.ProtectionDomain;
 import java.util.HashSet;
 import java.util.Optional;
@@ -41,10 +43,50 @@ final class UserCodeTransformer implements ClassFileTransformer {
           ? MethodEdit.apply(type, method -> editOf(type, method, loader))
           : null;
     } catch (RuntimeException e) {
-      // The JVM would drop this in silence.
-      System.err.println("The checker cannot watch " + name + " for nondeterminism: " + e);
-      return null;
+      return withEntryHooksOnly(name, bytes);
     }
+  }
+
+  /** Hooks can take a method past 64 KB, or a jump past 32 KB. These move no jump's ends apart. */
+  private static byte[] withEntryHooksOnly(String name, byte[] bytes) {
+    try {
+      ClassModel type = MethodEdit.CLASS_FILES.parse(bytes);
+      if (namesClasses(type)) {
+        return MethodEdit.apply(type, _ -> new EntryHook(type));
+      }
+    } catch (RuntimeException _) {
+      // The JVM would drop this in silence.
+    }
+    Agent.UNHOOKED.add(name.replace('/', '.'));
+    return null;
+  }
+
+  private record EntryHook(ClassModel type) implements MethodEdit {
+    @Override
+    public void atStart(CodeBuilder code) {
+      Trap.ENTERS_UNWATCHED.tell(code.ldc(type.thisClass()));
+    }
+
+    @Override
+    public void replace(CodeBuilder code, CodeElement element) {
+      code.with(element);
+    }
+  }
+
+  /** Older class files cannot load a class as a constant. */
+  private static boolean namesClasses(ClassModel type) {
+    return type.majorVersion() >= ClassFile.JAVA_5_VERSION;
+  }
+
+  private static boolean hasStaticVariable(ClassModel type) {
+    for (FieldModel field : type.fields()) {
+      if (field.flags().has(AccessFlag.STATIC)
+          && !field.flags().has(AccessFlag.FINAL)
+          && !field.flags().has(AccessFlag.SYNTHETIC)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** For a class that is loaded already. To retransform one costs far more than to read it. */
@@ -85,6 +127,7 @@ final class UserCodeTransformer implements ClassFileTransformer {
     }
     return StaticInitializers.noteClass(name, fields)
         || calls
+        || hasStaticVariable(type)
         || StateHooks.areNeededIn(type, loader);
   }
 
@@ -94,8 +137,8 @@ final class UserCodeTransformer implements ClassFileTransformer {
   }
 
   private static MethodEdit editOf(ClassModel type, MethodModel method, ClassLoader loader) {
-    // Older class files cannot load a class as a constant.
-    boolean namesClasses = type.majorVersion() >= ClassFile.JAVA_5_VERSION;
+    boolean namesClasses = namesClasses(type);
+    boolean isStateful = namesClasses && hasStaticVariable(type);
     boolean atEntry =
         namesClasses
             && !method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME)
@@ -104,6 +147,9 @@ final class UserCodeTransformer implements ClassFileTransformer {
     return new MethodEdit() {
       @Override
       public void atStart(CodeBuilder code) {
+        if (isStateful) {
+          Trap.ENTERS_STATEFUL.tell(code.ldc(type.thisClass()));
+        }
         if (atEntry) {
           Trap.USES_CLASS.tell(code.ldc(type.thisClass()));
         }

@@ -11,11 +11,20 @@ public class WatchedThread extends Thread {
 
   private long probesPassed;
 
+  /** Null until it runs. Quicker to reach than a thread-local variable. */
+  ExecutedMethods.Log methodLog;
+
   @SuppressWarnings("this-escape") // setDaemon is final.
   public WatchedThread(Runnable task, String name) {
     super(null, task, name, STACK_BYTES);
     // Code that never returns cannot be stopped, and must not keep the JVM alive.
     setDaemon(true);
+  }
+
+  @Override
+  public void run() {
+    methodLog = ExecutedMethods.logOfThisThread();
+    super.run();
   }
 
   /**

@@ -56,8 +56,8 @@ public final class Aim {
   /**
    * Weighs all checks anew.
    *
-   * @param owedSeconds a check that has yet to reach its goals goes first until it has had this
-   *     much
+   * @param owedSeconds an even share. A check that cannot pass as it stands goes first until it has
+   *     had several
    */
   public void update(double owedSeconds) {
     int nearest = entries.stream().mapToInt(Entry::nearness).max().orElse(0);
@@ -66,8 +66,8 @@ public final class Aim {
     for (int index = 0; index < scores.length; index++) {
       Entry entry = entries.get(index);
       double reach = scores[index] / best;
-      double shares = entry.share.isUrgent() ? SHARES_WHEN_URGENT : entry.share.isBehind() ? 1 : 0;
-      boolean overdue = entry.share.usedSeconds() < shares * owedSeconds;
+      boolean overdue =
+          entry.share.isUrgent() && entry.share.usedSeconds() < SHARES_WHEN_URGENT * owedSeconds;
       entry.share.emphasize(
           overdue
               ? OVERDUE

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -43,7 +44,7 @@ public record Baselines(Path folder) {
       }
     }
     Path part = Files.createTempFile(Files.createDirectories(folder), "next", ".part");
-    passed.writeTo(part);
+    passed.writeTo(part, Map.of());
     Files.move(
         part, folder.resolve(System.currentTimeMillis() + ".jar"), StandardCopyOption.ATOMIC_MOVE);
     for (Path old : jars.subList(0, Math.max(0, jars.size() + 1 - KEPT))) {

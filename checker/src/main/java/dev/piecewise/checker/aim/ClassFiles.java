@@ -99,10 +99,15 @@ public record ClassFiles(NavigableMap<String, Source> byName) {
     return bytes;
   }
 
-  void writeTo(Path jar) throws IOException {
+  /** Takes other files for the same jar, by their names. */
+  public void writeTo(Path jar, Map<String, byte[]> others) throws IOException {
     try (var out = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(jar)))) {
       for (Map.Entry<String, byte[]> each : read(byName.keySet()).entrySet()) {
         out.putNextEntry(new ZipEntry(each.getKey() + SUFFIX));
+        out.write(each.getValue());
+      }
+      for (Map.Entry<String, byte[]> each : others.entrySet()) {
+        out.putNextEntry(new ZipEntry(each.getKey()));
         out.write(each.getValue());
       }
     }

@@ -63,11 +63,12 @@ public final class Probes {
         .toList();
   }
 
+  public boolean isReachedBy(String check) {
+    return IntStream.range(0, all.size()).anyMatch(it -> hitsOf(check).at(it) > 0);
+  }
+
   /** The checks that have passed any. */
   public List<String> reachedBy() {
-    return byCheck.keySet().stream()
-        .filter(check -> IntStream.range(0, all.size()).anyMatch(it -> hitsOf(check).at(it) > 0))
-        .sorted()
-        .toList();
+    return byCheck.keySet().stream().filter(this::isReachedBy).sorted().toList();
   }
 }

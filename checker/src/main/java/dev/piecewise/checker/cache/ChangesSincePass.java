@@ -24,12 +24,14 @@ import java.util.stream.Stream;
  * @param unchangedModels the neighbours' models that use none of them, if real machines use them
  *     all
  * @param changedModels the neighbours' models that use all of them, if no real machine uses any
+ * @param changedPieces the real pieces that use any of them
  */
 public record ChangesSincePass(
     List<String> classes,
     boolean onlyInModel,
     Set<String> unchangedModels,
-    Set<String> changedModels) {
+    Set<String> changedModels,
+    List<String> changedPieces) {
   private static final int MOST_SHOWN = 6;
 
   /** Empty if nothing has, so that the search has merely gone further this time. */
@@ -51,7 +53,8 @@ public record ChangesSincePass(
                 changed,
                 ofModel.containsAll(changed),
                 unchangedModels(changed, check, code),
-                changedModels(changed, check, code)));
+                changedModels(changed, check, code),
+                changedPieces(changed, check, code)));
   }
 
   /** A class that no machine uses may be the one that sets a model up. */
@@ -67,6 +70,16 @@ public record ChangesSincePass(
     return Collections.disjoint(changed, usedByRealMachines(check, code))
         ? modelsThat(used -> used.containsAll(changed), check, code)
         : Set.of();
+  }
+
+  private static List<String> changedPieces(
+      List<String> changed, Check check, CodeFingerprints code) {
+    return partsOf(check)
+        .filter(part -> !part.model())
+        .filter(part -> !Collections.disjoint(changed, code.usedBy(machinesOf(Stream.of(part)))))
+        .map(PrimitivePiece::name)
+        .distinct()
+        .toList();
   }
 
   private static Set<String> usedByRealMachines(Check check, CodeFingerprints code) {

@@ -27,9 +27,11 @@ public final class CodeFingerprints {
   public sealed interface Fingerprint {}
 
   /**
+   * @param platform a hash of all else: the JDK, the checker and, if it counts, the class path
    * @param classes a hash for each class outside the checker, with its nested ones
    */
-  public record Hash(String value, Map<String, String> classes) implements Fingerprint {}
+  public record Hash(String value, String platform, Map<String, String> classes)
+      implements Fingerprint {}
 
   /** Its verdicts cannot be remembered. */
   public record Unknowable(String why) implements Fingerprint {}
@@ -102,7 +104,9 @@ public final class CodeFingerprints {
     }
     var classes = new TreeMap<String, String>();
     own.forEach(name -> classes.merge(outerOf(name), parts.get(name), (a, b) -> Hashes.of(a + b)));
-    return new Hash(Hashes.of(parts), classes);
+    String value = Hashes.of(parts);
+    parts.keySet().removeAll(own);
+    return new Hash(value, Hashes.of(parts), classes);
   }
 
   /** The outer classes that some machines can lead to. */

@@ -1,6 +1,7 @@
 package dev.piecewise.checker.cache;
 
-import java.lang.classfile.ClassFile;
+import static dev.piecewise.checker.aim.ChangedMethods.STRIPPING;
+
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.util.Map;
@@ -11,14 +12,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * comment changes none. To strip a class is slow, so each is kept by the hash of its file.
  */
 public final class CodeHashes {
-  private static final ClassFile STRIPPING =
-      ClassFile.of(
-          ClassFile.LineNumbersOption.DROP_LINE_NUMBERS,
-          ClassFile.DebugElementsOption.DROP_DEBUG,
-          ClassFile.StackMapsOption.DROP_STACK_MAPS,
-          ClassFile.DeadCodeOption.KEEP_DEAD_CODE,
-          ClassFile.ConstantPoolSharingOption.NEW_POOL);
-
   private final Map<String, String> earlier;
   private final Map<String, String> used = new ConcurrentHashMap<>();
 

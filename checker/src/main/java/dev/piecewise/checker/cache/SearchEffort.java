@@ -23,6 +23,10 @@ public record SearchEffort(long seed, double coreSeconds, boolean ofGate) {
     return new SearchEffort(seed, coreSeconds, true);
   }
 
+  SearchEffort outsideGate() {
+    return new SearchEffort(seed, coreSeconds, false);
+  }
+
   /** A timed run may have stopped short of the declared one, and the other way round. */
   boolean covers(SearchEffort asked) {
     return seed == asked.seed

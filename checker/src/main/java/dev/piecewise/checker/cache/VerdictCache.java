@@ -3,6 +3,7 @@ package dev.piecewise.checker.cache;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Verdict;
+import dev.piecewise.checker.agent.MethodSet;
 import dev.piecewise.checker.coverage.CoverageHits;
 import dev.piecewise.checker.step.SearchInconclusive;
 import java.io.File;
@@ -35,8 +36,13 @@ public final class VerdictCache {
   private static final String CODE_HASHES = "code-hashes";
   private static final String CHECKSUM = "#checksum ";
 
-  /** A pass from an earlier run, with what that run reached. */
-  public record Remembered(Result result, Set<CoverageHits.Item> reached) {}
+  /**
+   * A result, with what its search reached.
+   *
+   * @param methods those that it executed, if they were recorded
+   */
+  public record Remembered(
+      Result result, Set<CoverageHits.Item> reached, Optional<MethodSet> methods) {}
 
   private final Path folder;
 
@@ -46,7 +52,10 @@ public final class VerdictCache {
 
   /** A pass of the same code that looked at least as hard, or looked everywhere. */
   public Optional<Remembered> recall(Check check, CodeFingerprints.Hash code, SearchEffort asked) {
-    return Stream.of(fileOf(check, code, exhaustedAt(asked)), fileOf(check, code, nameOf(asked)))
+    return Stream.of(asked, asked.outsideGate())
+        .flatMap(effort -> Stream.of(exhaustedAt(effort), nameOf(effort)))
+        .distinct()
+        .map(kind -> fileOf(check, code, kind))
         .flatMap(file -> read(file).stream())
         .filter(it -> it.getProperty("key").equals(keyOf(check, code)))
         .filter(
@@ -67,12 +76,9 @@ public final class VerdictCache {
    *
    * @param given empty if the run was called off before its time
    */
-  public void learn(
-      Result result,
-      CodeFingerprints.Hash code,
-      Optional<SearchEffort> given,
-      Set<CoverageHits.Item> reached)
+  public void learn(Remembered run, CodeFingerprints.Hash code, Optional<SearchEffort> given)
       throws IOException {
+    Result result = run.result;
     Check check = result.check();
     if (refutesPasses(result)) {
       for (Path file : filesOf(check)) {
@@ -82,13 +88,16 @@ public final class VerdictCache {
       }
     } else if (result.verdict() == Verdict.EXHAUSTED) {
       SearchEffort declared = SearchEffort.asDeclared(0);
-      Properties entry = describe(result, code, declared, reached);
-      write(fileOf(check, code, exhaustedAt(declared)), entry);
+      Properties entry = describe(run, code, declared);
+      // The gate has only a few of its passes confirmed in a second JVM.
+      if (given.filter(SearchEffort::ofGate).isEmpty()) {
+        write(fileOf(check, code, exhaustedAt(declared)), entry);
+      }
       if (given.filter(SearchEffort::isTimed).isPresent()) {
         write(fileOf(check, code, exhaustedAt(given.get())), entry);
       }
     } else if (result.verdict() == Verdict.SAMPLED && given.isPresent()) {
-      write(fileOf(check, code, nameOf(given.get())), describe(result, code, given.get(), reached));
+      write(fileOf(check, code, nameOf(given.get())), describe(run, code, given.get()));
     }
     if (result.verdict() == Verdict.EXHAUSTED || (result.verdict().passed() && given.isPresent())) {
       var classes = new Properties();
@@ -138,29 +147,41 @@ public final class VerdictCache {
   }
 
   private static Properties describe(
-      Result result,
-      CodeFingerprints.Hash code,
-      SearchEffort searchEffort,
-      Set<CoverageHits.Item> reached) {
-    var entry = new Properties();
+      Remembered run, CodeFingerprints.Hash code, SearchEffort searchEffort) {
+    Properties entry = describe(run);
     Map.of(
-            "key", keyOf(result.check(), code),
-            "verdict", result.verdict().name().toLowerCase(Locale.ROOT),
-            "when", Instant.now().truncatedTo(ChronoUnit.SECONDS),
+            "key", keyOf(run.result.check(), code),
             "seed", searchEffort.seed(),
             "core seconds", searchEffort.coreSeconds(),
+            "of gate", searchEffort.ofGate())
+        .forEach((name, value) -> entry.setProperty(name, value.toString()));
+    return entry;
+  }
+
+  static Properties describe(Remembered run) {
+    Result result = run.result;
+    var entry = new Properties();
+    Map.of(
+            "verdict", result.verdict().name().toLowerCase(Locale.ROOT),
+            "when", Instant.now().truncatedTo(ChronoUnit.SECONDS),
             "states", result.states(),
             "schedules", result.schedules(),
             "steps", result.steps(),
             "summary", result.summary(),
             "reached",
-                reached.stream().map(CoverageHits.Item::toLine).collect(Collectors.joining("\n")))
+                run.reached.stream()
+                    .map(CoverageHits.Item::toLine)
+                    .collect(Collectors.joining("\n")))
         .forEach((name, value) -> entry.setProperty(name, value.toString()));
-    entry.setProperty("of gate", String.valueOf(searchEffort.ofGate()));
+    run.methods.ifPresent(it -> entry.setProperty("methods", it.toText()));
     return entry;
   }
 
-  private static Remembered remembered(Check check, Properties entry) {
+  static Optional<MethodSet> methodsOf(Properties entry) {
+    return Optional.ofNullable(entry.getProperty("methods")).map(MethodSet::ofText);
+  }
+
+  static Remembered remembered(Check check, Properties entry) {
     var result =
         new Result(
             check,
@@ -180,7 +201,8 @@ public final class VerdictCache {
             .getProperty("reached")
             .lines()
             .map(CoverageHits.Item::ofLine)
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        methodsOf(entry));
   }
 
   private static long number(Properties entry, String name) {
@@ -200,7 +222,8 @@ public final class VerdictCache {
   }
 
   private static String nameOf(SearchEffort searchEffort) {
-    return (searchEffort.isTimed() ? "timed-" : "declared-") + searchEffort.seed();
+    String kind = searchEffort.ofGate() ? "gate-" : searchEffort.isTimed() ? "timed-" : "declared-";
+    return kind + searchEffort.seed();
   }
 
   private Path folderOf(Check check) {
@@ -221,24 +244,32 @@ public final class VerdictCache {
   }
 
   private static void write(Path file, Properties entry) throws IOException {
+    Files.createDirectories(file.getParent());
+    Files.writeString(file, textOf(entry));
+  }
+
+  static String textOf(Properties entry) throws IOException {
     var text = new StringWriter();
     entry.store(text, null);
-    Files.createDirectories(file.getParent());
-    Files.writeString(file, text + CHECKSUM + Hashes.of(text));
+    return text + CHECKSUM + Hashes.of(text);
   }
 
   private static Optional<Properties> read(Path file) {
     try {
-      String text = Files.readString(file);
-      String body = text.substring(0, Math.max(0, text.lastIndexOf(CHECKSUM)));
-      if (!text.equals(body + CHECKSUM + Hashes.of(body))) {
-        return Optional.empty();
-      }
-      var entry = new Properties();
-      entry.load(new StringReader(body));
-      return Optional.of(entry);
+      return parse(Files.readString(file));
     } catch (IOException _) {
       return Optional.empty();
     }
+  }
+
+  /** Empty if it is damaged. */
+  static Optional<Properties> parse(String text) throws IOException {
+    String body = text.substring(0, Math.max(0, text.lastIndexOf(CHECKSUM)));
+    if (!text.equals(body + CHECKSUM + Hashes.of(body))) {
+      return Optional.empty();
+    }
+    var entry = new Properties();
+    entry.load(new StringReader(body));
+    return Optional.of(entry);
   }
 }

@@ -5,6 +5,7 @@ import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -12,8 +13,13 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** How much of one real piece some checks have reached between them. */
-public record PieceCoverage(String piece, List<Count> counts) {
+/**
+ * How much of one real piece some checks have reached between them.
+ *
+ * @param unruled the kinds of message that it sends and that none of its step rules names, by their
+ *     short names. Empty too if it has no rules at all
+ */
+public record PieceCoverage(String piece, List<Count> counts, List<String> unruled) {
   /**
    * @param never the kinds that no check has reached, by their short names
    */
@@ -64,7 +70,28 @@ public record PieceCoverage(String piece, List<Count> counts) {
               .toList();
       counts.add(new Count(verb, done.size(), never));
     }
-    return new PieceCoverage(piece, counts);
+    Set<String> sent = new HashSet<>(kinds(reached, piece, CoverageHits.Verb.SENDS));
+    sent.addAll(kinds(reachable, piece, CoverageHits.Verb.SENDS));
+    return new PieceCoverage(piece, counts, unruledAmong(sent, parts));
+  }
+
+  private static List<String> unruledAmong(Set<String> sent, List<PrimitivePiece> parts) {
+    Set<Class<?>> rules =
+        parts.stream()
+            .flatMap(part -> part.bindings().stream())
+            .flatMap(binding -> binding.rules().stream())
+            .map(factory -> factory.get().getClass())
+            .map(type -> type.isHidden() ? type.getNestHost() : type)
+            .collect(Collectors.toSet());
+    if (rules.isEmpty()) {
+      return List.of();
+    }
+    Set<String> ruled = RuledKinds.of(rules);
+    return sent.stream()
+        .filter(kind -> !ruled.contains(kind))
+        .map(PieceCoverage::shortName)
+        .sorted()
+        .toList();
   }
 
   /** One of each binding. Those that are only ever created are made at a likely address. */
@@ -129,6 +156,9 @@ public record PieceCoverage(String piece, List<Count> counts) {
             .append(": ")
             .append(String.join(", ", count.never));
       }
+    }
+    if (!unruled.isEmpty()) {
+      gaps.append("\n  no step rule for: ").append(String.join(", ", unruled));
     }
     return totals + gaps.toString();
   }

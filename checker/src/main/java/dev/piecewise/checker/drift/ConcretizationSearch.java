@@ -7,6 +7,7 @@ import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.refine.MatchCache;
 import dev.piecewise.checker.search.Rerun;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.SearchInconclusive;
@@ -130,11 +131,12 @@ final class ConcretizationSearch {
   }
 
   private void steer(SplittableRandom random) {
+    var matchCache = new MatchCache();
     while (!isOver()) {
       var prefixCache = new PrefixCache(random);
       for (int inVain = 0; inVain < ATTEMPTS_BEFORE_A_FRESH_START && !isOver(); inVain++) {
         int before = prefixCache.furthest();
-        attempt(prefixCache, random);
+        attempt(prefixCache, matchCache, random);
         inVain = prefixCache.furthest() > before ? 0 : inVain;
         if (furthest.getAndAccumulate(prefixCache.furthest(), Math::max) < prefixCache.furthest()) {
           stepsWithoutGain.set(0);
@@ -143,12 +145,12 @@ final class ConcretizationSearch {
     }
   }
 
-  private void attempt(PrefixCache prefixCache, SplittableRandom random) {
+  private void attempt(PrefixCache prefixCache, MatchCache matchCache, SplittableRandom random) {
     var concretizationPolicy = new ConcretizationPolicy(random);
     PrefixCache.Place start = prefixCache.pick(concretizationPolicy.loose);
     World world = null;
     try {
-      world = rerun.resume(start.history());
+      world = rerun.resume(start.history(), matchCache);
       var concretizationAttempt =
           new ConcretizationAttempt(world, abstractTrace, change, concretizationPolicy, random);
       boolean exact = concretizationAttempt.follow(start, prefixCache);

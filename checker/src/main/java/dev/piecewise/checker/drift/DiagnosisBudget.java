@@ -109,9 +109,7 @@ final class DiagnosisBudget implements AutoCloseable {
   List<Result> runTogether(List<Check> checks, int otherSeed, boolean keepGoing) {
     Options own = options.seed(options.seed() + otherSeed).traces(scratch).progress(_ -> {});
     List<TimeSlicedRunner.Item> items =
-        checks.stream()
-            .map(check -> new TimeSlicedRunner.Item(check, own, false, List.of()))
-            .toList();
+        checks.stream().map(check -> new TimeSlicedRunner.Item(check, own, false, null)).toList();
     return new TimeSlicedRunner(items, options.threads(), left(), keepGoing, () -> {}).run(_ -> {});
   }
 

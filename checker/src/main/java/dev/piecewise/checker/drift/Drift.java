@@ -1,6 +1,7 @@
 package dev.piecewise.checker.drift;
 
 import dev.piecewise.checker.Check;
+import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
@@ -9,11 +10,11 @@ import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.checker.step.SearchInconclusive;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Tells whether a violation is the fault of real code, or of a model that has drifted from it. */
@@ -32,6 +33,7 @@ public final class Drift {
           Violation.Kind.EXCEPTION);
 
   private static final int MOST_WITNESSES = 5;
+  private static final int FRAMES_SHOWN = 12;
   private static final Pattern CAST_NAME =
       Pattern.compile("(.*)" + Pattern.quote(ConcretizedCheck.SUFFIX) + "(\\d{1,4})");
 
@@ -70,8 +72,7 @@ public final class Drift {
       }
     } catch (RuntimeException | OutOfMemoryError e) {
       // The violation stands, whatever goes wrong in looking into it.
-      String why = Objects.requireNonNullElse(e.getMessage(), e.toString());
-      neighbours = Optional.of(DriftFinding.undecided(why, violation.blames()));
+      neighbours = Optional.of(DriftFinding.undecided(causeOf(e), violation.blames()));
     }
     // A failure to steer real code raises a suspicion. Only what has changed can bear it out.
     String blames =
@@ -80,6 +81,18 @@ public final class Drift {
             .map(DriftFinding::blames)
             .orElse(violation.blames());
     return new DriftDiagnosis(blames, ownModel, neighbours);
+  }
+
+  /** A search that gives up says why. Anything else is a fault, which needs its place. */
+  private static String causeOf(Throwable failure) {
+    if (failure instanceof SearchInconclusive || failure instanceof CompositionError) {
+      return failure.getMessage();
+    }
+    return failure
+        + Stream.of(failure.getStackTrace())
+            .limit(FRAMES_SHOWN)
+            .map(frame -> "\n  at " + frame)
+            .collect(Collectors.joining());
   }
 
   /** It has threads of its own, so that they can be abandoned while the diagnosis goes on. */

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.drift;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -60,6 +61,16 @@ public record DriftDiagnosis(
         .orElse(this);
   }
 
+  /**
+   * A model or a driver may be the first to notice a mistake in real code. If it is as it was when
+   * the check passed, the owners of what has changed should look first.
+   */
+  public DriftDiagnosis sparing(Set<String> unchangedModels, List<String> changedPieces) {
+    return !changedPieces.isEmpty() && unchangedModels.containsAll(List.of(blames.split(" \\+ ")))
+        ? blaming(String.join(" + ", changedPieces))
+        : this;
+  }
+
   /** A further line about the neighbours if a model is suspected and not blamed, or else empty. */
   public String doubt() {
     return suspect()
@@ -75,13 +86,18 @@ public record DriftDiagnosis(
 
   /** A report for people, which is empty if there was nothing to find out. */
   public String report() {
+    return report("./piecewise replay ");
+  }
+
+  /** The same, with another command for replaying a trace. */
+  public String report(String replayCommand) {
     return Stream.concat(ownModel.stream(), neighbours.stream())
         .map(
             driftFinding ->
                 driftFinding.text()
                     + driftFinding
                         .trace()
-                        .map(file -> "\nreplay: ./piecewise replay " + file)
+                        .map(file -> "\nreplay: " + replayCommand + file)
                         .orElse(""))
         .collect(Collectors.joining("\n", "", doubt()));
   }

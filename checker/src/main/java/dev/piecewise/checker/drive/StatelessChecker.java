@@ -65,7 +65,8 @@ public final class StatelessChecker {
         return workerPool.supervise(this::overflowed);
       }
       if (runStatistics.failure() == null) {
-        return held();
+        Result held = held();
+        return workerPool.staticState.unwatchedCode().map(held::doubted).orElse(held);
       }
       onViolation.run();
       return workerPool.supervise(() -> violated(runStatistics.failure()));

@@ -62,6 +62,11 @@ public final class MatchCache {
     return likely;
   }
 
+  /** Rises whenever a kind of step is seen to show something new. */
+  int knownEffects() {
+    return byKind.values().stream().mapToInt(Set::size).sum();
+  }
+
   boolean mayBeHidden(Option option) {
     return habitOf(option).mayShow(Void.class);
   }

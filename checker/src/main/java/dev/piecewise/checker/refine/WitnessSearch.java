@@ -11,9 +11,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 
 /**
  * Looks for one way in which a model explains a run, where an {@link SubsetAutomaton} keeps them
@@ -26,6 +28,7 @@ import java.util.function.ObjIntConsumer;
  */
 final class WitnessSearch implements RefinementState {
   private static final int MOST_TRIES = 3_000;
+  private static final int CANDIDATES_LEARNT_FROM = 32;
 
   /** Going back by so many events is as promising as one more hidden step here. */
   private static final double EVENTS_PER_HIDDEN_STEP = 6;
@@ -106,14 +109,48 @@ final class WitnessSearch implements RefinementState {
     }
     WitnessSearch end = chain.getLast();
     try {
-      int tries = 0;
-      while (end.reached.isEmpty() && tries < MOST_TRIES && end.tryOnce()) {
-        tries++;
+      end.search();
+      if (end.reached.isEmpty() && end.learnFromAllSteps(this)) {
+        end.reopen();
+        end.search();
       }
     } catch (ViolationFound _) {
       return end.askAcceptor();
     }
     return end.reached.isEmpty() ? end.askAcceptor() : end;
+  }
+
+  private void search() {
+    int tries = 0;
+    while (reached.isEmpty() && tries < MOST_TRIES && tryOnce()) {
+      tries++;
+    }
+  }
+
+  /**
+   * The cache never offers a step of a kind that it has seen to show only other things, and so
+   * cannot learn better by itself. Returns whether the nearest candidates have taught it any.
+   */
+  private boolean learnFromAllSteps(WitnessSearch from) {
+    int before = matchCache.knownEffects();
+    for (WitnessSearch place : Stream.concat(Stream.of(from), places.stream()).toList()) {
+      place.reached.stream()
+          .limit(CANDIDATES_LEARNT_FROM)
+          .map(lead -> lead.candidate.state().options())
+          .filter(Objects::nonNull)
+          .forEach(options -> options.forEach(matchCache::tryOut));
+    }
+    return matchCache.knownEffects() > before;
+  }
+
+  /** Makes every candidate on the way to this place a lead again. */
+  private void reopen() {
+    for (WitnessSearch place = this; place.before != null; place = place.before) {
+      place.listed = 0;
+      place.arriving.clear();
+      place.unexpanded.clear();
+      place.unexpanded.addAll(place.reached);
+    }
   }
 
   /** Follows the most promising lead on the way to this place. Returns false if none is left. */

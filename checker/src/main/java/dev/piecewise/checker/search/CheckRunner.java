@@ -65,7 +65,8 @@ public final class CheckRunner {
     var checker =
         new Checker(
             item.check(), own, abreast == 1 ? null : cpuScheduler.new Share(1), onViolation);
-    checker.goalFolders = item.goals();
+    checker.goalFolder = item.goals();
+    checker.confirmsPass = goalSearch == null ? null : () -> false;
     checker.goalSearch = goalSearch;
     return checker;
   }

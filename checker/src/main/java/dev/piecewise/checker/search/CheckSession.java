@@ -12,7 +12,10 @@ import dev.piecewise.checker.step.SearchInconclusive;
 import dev.piecewise.checker.step.WorkerPool;
 import dev.piecewise.checker.world.StepHistory;
 import dev.piecewise.checker.world.World;
+import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** What the parts of one run of a check share. */
@@ -41,6 +44,10 @@ final class CheckSession {
 
   /** Whether runs begin again from the steps that pass probes. */
   boolean aims;
+
+  /** Says where some runs begin, to find a goal again. */
+  BiFunction<RandomSearch, SplittableRandom, Optional<RareStates.Way>> hints =
+      (_, _) -> Optional.empty();
 
   /** How many deep searches have begun, so that each gets other seeds. */
   int searches;

@@ -8,6 +8,7 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.agent.ExecutedMethods;
 import dev.piecewise.checker.agent.ExitGuard;
 import dev.piecewise.checker.agent.StaticInitializers;
 import dev.piecewise.checker.drive.StatelessChecker;
@@ -27,6 +28,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Runs one check, and says honestly how far it got. */
@@ -48,15 +50,19 @@ public final class Checker {
    * @param allowsPartial whether runs that the clock ended before the check's goals count as a
    *     sample
    * @param aims whether runs begin again from the steps that pass probes
+   * @param goalsAfter the share of the time after which the kept runs are followed
    */
-  record Policy(boolean allowsPartial, boolean aims) {
-    static final Policy PLAIN = new Policy(false, false);
+  record Policy(boolean allowsPartial, boolean aims, double goalsAfter) {
+    static final Policy PLAIN = new Policy(false, false, 0.5);
   }
 
   Policy policy = Policy.PLAIN;
 
   /** As in {@link TimeSlicedRunner.Item}. */
-  List<Path> goalFolders = List.of();
+  Path goalFolder;
+
+  /** Null, or says whether its pass is among the few that a second JVM confirms. */
+  BooleanSupplier confirmsPass;
 
   /** Null unless the search is only for some goals. */
   GoalSearch goalSearch;
@@ -104,12 +110,12 @@ public final class Checker {
   /** Searches, and has what it finds confirmed in a second JVM. */
   public Result run() {
     try (var exitGuard = ExitGuard.open()) {
-      Result result = runAndReplay();
+      Result result = ExecutedMethods.forCheck(check.name(), this::runAndReplay);
       if (!result.verdict().passed()) {
         return result;
       }
       return Optional.ofNullable(checkSession)
-          .flatMap(session -> session.workerPool.staticState.objection())
+          .flatMap(session -> session.workerPool.staticState.objection(check.ignoredStatics()))
           .or(exitGuard::objection)
           .map(result::doubted)
           .orElse(result);
@@ -117,7 +123,7 @@ public final class Checker {
   }
 
   private Result runAndReplay() {
-    try (var confirmation = new ReplayConfirmation(check, options, Replayer.class)) {
+    try (var confirmation = new ReplayConfirmation(check, options, Replayer.class, confirmsPass)) {
       this.confirmation = confirmation;
       int taints = StaticInitializers.taints().size();
       Result result = runUnconfirmed();
@@ -134,8 +140,9 @@ public final class Checker {
       }
     }
     var again = new Checker(check, options, share, onViolation);
-    again.goalFolders = goalFolders;
+    again.goalFolder = goalFolder;
     again.goalSearch = goalSearch;
+    again.confirmsPass = confirmsPass;
     return again.run();
   }
 
@@ -218,9 +225,10 @@ public final class Checker {
     try (var workerPool = new WorkerPool(options)) {
       checkSession = new CheckSession(check, options, workerPool, resourceLimits);
       checkSession.aims = policy.aims();
-      if (!goalFolders.isEmpty()) {
+      if (goalFolder != null) {
         checkSession.coverage.keepRunsToGoals();
-        goalTraces = new GoalTraces(checkSession, goalFolders);
+        goalTraces = new GoalTraces(checkSession, goalFolder, !policy.allowsPartial());
+        checkSession.hints = goalTraces::hintFor;
       }
       if (goalSearch != null) {
         resourceLimits.endWhen(() -> goalSearch.isOver(checkSession.coverage));
@@ -491,7 +499,7 @@ public final class Checker {
     // That neither delays an early find, nor leaves a lost goal without time to be found again.
     if (goalTraces != null
         && policy.allowsPartial()
-        && checkSession.resourceLimits.isPastHalfTime()) {
+        && checkSession.resourceLimits.hasUsed(policy.goalsAfter())) {
       goalTraces.replay();
       goalTraces.prepare();
     }

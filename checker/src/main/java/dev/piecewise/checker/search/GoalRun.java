@@ -20,6 +20,7 @@ import dev.piecewise.checker.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -55,8 +56,18 @@ final class GoalRun {
 
   private boolean outOfBounds;
 
+  /** The last state within the bounds. Null until it has taken a step. */
+  private GoalHint latest;
+
+  /** The states at which it first left the trace, and at which each stage ended. */
+  private final List<GoalHint> hints = new ArrayList<>();
+
+  private final String goalName;
+  private boolean hasSkipped;
+
   private GoalRun(CheckSession checkSession, String goal, World world) {
     this.checkSession = checkSession;
+    goalName = goal;
     this.goal = new Goals(checkSession.check).named(goal);
     check = checkSession.check;
     this.world = world;
@@ -69,13 +80,17 @@ final class GoalRun {
   /**
    * The steps to a goal, if a trace, perhaps of other code, can be followed there.
    *
+   * @param hints takes some states on the way, whether or not it gets there
    * @throws Counterexample if it leads to a violation within the check's bounds
    */
-  static Optional<List<Step>> stepsTo(CheckSession checkSession, String goal, Trace trace) {
+  static Optional<List<Step>> stepsTo(
+      CheckSession checkSession, String goal, Trace trace, Consumer<GoalHint> hints) {
     var matchCache = new MatchCache();
-    for (LooseReplay replay : LooseReplay.allOf(trace)) {
+    for (LooseReplay replay : LooseReplay.likeliestOf(trace)) {
       var run = new GoalRun(checkSession, goal, checkSession.newWorld(false, matchCache));
       run.follow(replay);
+      run.hints.forEach(hints);
+      Optional.ofNullable(run.latest).ifPresent(hints);
       if (run.toGoal != null) {
         return Optional.of(run.toGoal.steps());
       }
@@ -87,12 +102,19 @@ final class GoalRun {
     // The invariants of a large system take as much longer to test.
     world.testInvariantsEvery(checkSession.closedSystem.scale());
     try {
-      replay.follow(world, this::take);
+      replay.follow(world, this::take, this::noteSkip);
     } catch (Counterexample found) {
       if (!outOfBounds && !isOverBudget() && excessCopies() == 0) {
         throw found;
       }
     }
+  }
+
+  private void noteSkip() {
+    if (!hasSkipped && latest != null) {
+      hints.add(latest);
+    }
+    hasSkipped = true;
   }
 
   /** Takes the steps to a goal, or to the state in which an exhaustive search came upon a mark. */
@@ -150,7 +172,19 @@ final class GoalRun {
       begin(stages.size() - 1);
     }
     if (!outOfBounds && world.dyingNode().isEmpty()) {
+      noteState();
       look();
+    }
+  }
+
+  private void noteState() {
+    if (excessCopies() == 0 && unpaidCopies == 0) {
+      latest =
+          new GoalHint(
+              goalName,
+              stages.get(stage),
+              stage < goalsOfStages.size() ? goalsOfStages.get(stage) : null,
+              new RareStates.Way(world.history(), stepsBeforeStage, FaultWindow.NO_NODE));
     }
   }
 
@@ -182,7 +216,9 @@ final class GoalRun {
       toGoal = world.history();
     }
     if (stage < goalsOfStages.size() && isAtEndOfStage()) {
+      Optional.ofNullable(latest).ifPresent(hints::add);
       begin(stage + 1);
+      noteState();
       look();
     }
   }

@@ -25,6 +25,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -49,8 +51,10 @@ public final class GoalTraces {
   private final StaticState staticState;
   private final ResourceLimits resourceLimits;
 
-  /** It reads all of these, and writes to the first. */
-  private final List<Path> folders;
+  private final Path folder;
+
+  /** Whether every kept run is replaced. To put a run into words costs as much as several runs. */
+  private final boolean renewsAll;
 
   /** The runs of this search that have been put into words. */
   private final Map<String, Optional<Trace>> fresh = new HashMap<>();
@@ -64,9 +68,11 @@ public final class GoalTraces {
   /** The steps in which kept runs have reached their goals on this code. */
   private final Map<String, List<Step>> followed = new HashMap<>();
 
+  private final List<GoalHint> hints = new CopyOnWriteArrayList<>();
   private boolean hasTriedLastStage;
 
-  GoalTraces(CheckSession search, List<Path> foldersOfAll) {
+  GoalTraces(CheckSession search, Path folderOfAll, boolean renewsAll) {
+    this.renewsAll = renewsAll;
     this.search = search;
     lastStart =
         search.check.search() instanceof Search.Staged staged
@@ -79,7 +85,7 @@ public final class GoalTraces {
     resourceLimits =
         new ResourceLimits(
             options.time(options.time() == null ? null : options.time().plus(GRACE)));
-    folders = foldersOfAll.stream().map(all -> all.resolve(fileNameOf(check.name()))).toList();
+    folder = folderOfAll.resolve(fileNameOf(check.name()));
   }
 
   /**
@@ -94,17 +100,20 @@ public final class GoalTraces {
       withoutRun =
           goals.stream()
               .filter(goal -> !coverage.hasEverReached(goal))
-              .filter(goal -> folders.stream().noneMatch(folder -> hasRunTo(goal, folder)))
+              .filter(goal -> !hasRunTo(goal))
               .toList();
     }
     runLastStage();
   }
 
-  private boolean hasRunTo(String goal, Path folder) {
+  private boolean hasRunTo(String goal) {
     try {
       Trace trace = TraceFile.read(folder.resolve(fileNameOf(goal)));
       Optional<List<Step>> run =
-          supervised(check, session -> GoalRun.stepsTo(session, goal, trace), Optional.empty());
+          supervised(
+              check,
+              session -> GoalRun.stepsTo(session, goal, trace, hints::add),
+              Optional.empty());
       run.ifPresent(steps -> followed.put(goal, steps));
       return run.isPresent();
     } catch (DamagedTrace _) {
@@ -160,11 +169,40 @@ public final class GoalTraces {
             .toList();
   }
 
+  /**
+   * Where a search may go on from, to reach a goal that its kept run no longer does. In an earlier
+   * stage any kept run will do, since it leads on to the next. Thread-safe.
+   */
+  Optional<RareStates.Way> hintFor(RandomSearch running, SplittableRandom random) {
+    List<String> lacking = unreached();
+    List<GoalHint> useful =
+        lacking.isEmpty()
+            ? List.of()
+            : hints.stream()
+                .filter(it -> it.isFor(running))
+                .filter(it -> it.endOfStage() != null || lacking.contains(it.goal()))
+                .toList();
+    return useful.isEmpty() || random.nextBoolean()
+        ? Optional.empty()
+        : Optional.of(useful.get(random.nextInt(useful.size())).way());
+  }
+
   /** Puts the runs found so far into words, so that little is left for {@link #keep}. */
   void prepare() {
     coverage
         .runsToGoals()
-        .forEach((goal, steps) -> fresh.computeIfAbsent(goal, _ -> traceOf(goal, steps)));
+        .forEach(
+            (goal, steps) -> {
+              if (needsRun(goal)) {
+                fresh.computeIfAbsent(goal, _ -> traceOf(goal, steps));
+              }
+            });
+  }
+
+  private boolean needsRun(String goal) {
+    return renewsAll
+        || (withoutRun != null && withoutRun.contains(goal))
+        || !Files.exists(folder.resolve(fileNameOf(goal)));
   }
 
   private Optional<Trace> traceOf(String goal, List<Step> steps) {
@@ -178,15 +216,14 @@ public final class GoalTraces {
     }
   }
 
-  /** Replaces the kept runs of the goals that this search has reached. */
+  /** Keeps the runs to the goals that this search has reached. */
   void keep() throws IOException {
     prepare();
-    Path folder = folders.getFirst();
     for (String goal : new Goals(check).names()) {
       Optional<Trace> run = fresh.getOrDefault(goal, Optional.empty());
       if (run.isPresent()) {
         TraceFile.replace(folder.resolve(fileNameOf(goal)), run.get());
-      } else if (coverage.hasEverReached(goal)) {
+      } else if (needsRun(goal) && coverage.hasEverReached(goal)) {
         Files.writeString(Files.createDirectories(folder).resolve(fileNameOf(goal) + NO_RUN), "");
       }
     }
@@ -203,13 +240,6 @@ public final class GoalTraces {
                     name ->
                         Files.exists(folder.resolve(name))
                             || Files.exists(folder.resolve(name + NO_RUN)));
-  }
-
-  /** The files of a folder that hold runs to a check's goals. */
-  public static List<Path> filesOf(Check check, Path folderOfAll) {
-    Path folder = folderOfAll.resolve(fileNameOf(check.name()));
-    List<String> goals = new Goals(check).names();
-    return goals.stream().map(it -> folder.resolve(fileNameOf(it))).filter(Files::exists).toList();
   }
 
   private <T> T supervised(Check variant, Function<CheckSession, T> run, T ifItFails) {

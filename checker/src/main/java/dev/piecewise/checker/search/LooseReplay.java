@@ -62,22 +62,35 @@ final class LooseReplay {
     return all;
   }
 
-  /** Picks the steps of a new world. The caller makes the world take each. */
+  /** Those that are worth their time where many traces are followed, the likeliest first. */
+  static List<LooseReplay> likeliestOf(Trace trace) {
+    return allOf(trace).stream().filter(it -> it.matching == StepMatching.NEAREST).toList();
+  }
+
   void follow(World world, Consumer<Step> take) {
+    follow(world, take, () -> {});
+  }
+
+  /**
+   * Picks the steps of a new world. The caller makes the world take each.
+   *
+   * @param onSkip runs for each entry that it has to leave out
+   */
+  void follow(World world, Consumer<Step> take, Runnable onSkip) {
     Predicate<StepInput> needed =
         each -> isOfNewKind(each) || (added == AddedSteps.LOCAL_WORK && isLocalWork(each));
     for (Trace.Entry entry : trace.entries()) {
       takeAdded(world, take, this::isOfNewKind);
-      if (added == AddedSteps.LOCAL_WORK) {
-        for (int taken = 0;
-            taken < MOST_ADDED_STEPS_IN_A_ROW
-                && matching.find(entry, world.possible()).isEmpty()
-                && takeOne(world, take, needed);
-            taken++) {}
+      Optional<StepInput> input = matching.find(entry, world.possible());
+      for (int taken = 0;
+          input.isEmpty()
+              && added == AddedSteps.LOCAL_WORK
+              && taken < MOST_ADDED_STEPS_IN_A_ROW
+              && takeOne(world, take, needed);
+          taken++) {
+        input = matching.find(entry, world.possible());
       }
-      matching
-          .find(entry, world.possible())
-          .ifPresent(input -> take.accept(new Step(input, entry.choices(), entry.cut())));
+      input.ifPresentOrElse(it -> take.accept(new Step(it, entry.choices(), entry.cut())), onSkip);
     }
     takeAdded(world, take, needed);
   }

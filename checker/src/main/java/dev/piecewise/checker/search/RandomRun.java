@@ -51,6 +51,9 @@ final class RandomRun implements ReadyListener {
   /** Whether the step under way is one of those. */
   private boolean isOldAnswer;
 
+  /** Null unless this run has timers fire while a machine waits for a write. */
+  private TimerInterrupter interrupter;
+
   RandomRun(World world, Scheduler scheduler, Bounds bounds, SplittableRandom random) {
     this.world = world;
     this.scheduler = scheduler;
@@ -74,6 +77,10 @@ final class RandomRun implements ReadyListener {
     busyNode = node;
     scheduler.notice(node);
     crashIsDue = random.nextInt(5) == 0;
+  }
+
+  void interruptWrites() {
+    interrupter = new TimerInterrupter(random);
   }
 
   void crashNext() {
@@ -112,9 +119,14 @@ final class RandomRun implements ReadyListener {
     } else {
       EnabledStep copy = pressing.poll();
       isOldAnswer = copy != null && world.isReady(copy);
-      handle(isOldAnswer ? copy : scheduler.pick(), crash, weather);
+      handle(isOldAnswer ? copy : pick(), crash, weather);
     }
     return true;
+  }
+
+  private EnabledStep pick() {
+    EnabledStep timer = interrupter == null ? null : interrupter.next(world);
+    return timer != null && isAllowed(timer) ? timer : scheduler.pick();
   }
 
   /** This seldom changes, and only then are all steps listed. */
@@ -182,6 +194,9 @@ final class RandomRun implements ReadyListener {
       crash(new StepInput.CrashNode(world.dyingNode().getAsInt(), crash.crash()));
     } else {
       taken = next;
+      if (interrupter != null) {
+        interrupter.notice(next, world.lastReaction());
+      }
       busyNode = next.stepInput instanceof StepInput.Act ? busyNode : next.target.address().node();
       // A crash that found no handler to cut must still come, or quiet runs would have few.
       crashIsDue = crash != null;

@@ -21,7 +21,6 @@ import java.util.Optional;
 /** Worlds and trace files of a check, for those who look into a violation after the search. */
 public final class Rerun {
   private final CheckSession checkSession;
-  private final MatchCache matchCache = new MatchCache();
 
   public Rerun(Check check, Options options, WorkerPool workerPool) {
     checkSession = new CheckSession(check, options, workerPool, new ResourceLimits(options));
@@ -31,8 +30,12 @@ public final class Rerun {
     return checkSession.exactWorld(false);
   }
 
-  /** A world that has taken some steps again, for a search to go on from. */
-  public World resume(StepHistory stepHistory) {
+  /**
+   * A world that has taken some steps again, for a search to go on from.
+   *
+   * @param matchCache the calling thread's own
+   */
+  public World resume(StepHistory stepHistory, MatchCache matchCache) {
     checkSession.limitAcceptor();
     return checkSession.resume(stepHistory, 0, false, matchCache);
   }

@@ -18,6 +18,7 @@ import dev.piecewise.checker.world.StepHistory;
 import dev.piecewise.checker.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -48,6 +49,12 @@ final class RunBatch {
 
   /** The share of restarts that begin at the edit, once a run has reached it. */
   private static final double AT_THE_EDIT = 0.6;
+
+  /**
+   * The share of a timed search's runs that have a {@link TimerInterrupter}. A declared search has
+   * none, so that its seed gives the runs by which its goals and bounds were chosen.
+   */
+  private static final double WRITES_INTERRUPTED = 0.2;
 
   private static final double AFTERSHOCK = 0.5;
   private static final int LONGEST_AFTERSHOCK = 40;
@@ -102,7 +109,10 @@ final class RunBatch {
       checkSession.limitAcceptor();
       RareStates from = rare.isEmpty() ? null : rare.get(random.nextInt(rare.size()));
       from = edited.size() > 0 && random.nextDouble() < AT_THE_EDIT ? edited : from;
-      if (from != null && from.size() > 0 && restartedSteps < freshSteps) {
+      Optional<Way> hint = checkSession.hints.apply(owner, random);
+      if (hint.isPresent()) {
+        restart(hint.get());
+      } else if (from != null && from.size() > 0 && restartedSteps < freshSteps) {
         restart(from.pick(random));
       } else {
         begin(run);
@@ -130,7 +140,8 @@ final class RunBatch {
     }
     var way = new Way(start, start.length(), FaultWindow.NO_NODE);
     // A slow check would otherwise spend its first seconds on one run.
-    int steps = hurried && (audited || !witnessed) ? Math.min(stepsEach, 100) : lengthOfRun();
+    boolean isBrief = hurried && (audited || !witnessed || checkSession.schedules.sum() == 0);
+    int steps = isBrief ? Math.min(stepsEach, 100) : lengthOfRun();
     freshSteps +=
         attempt(
             () ->
@@ -170,7 +181,7 @@ final class RunBatch {
           }
         };
     restartedSteps += way.history().length();
-    int left = way.origin() + stepsEach - way.history().length();
+    int left = Math.max(0, way.origin() + stepsEach - way.history().length());
     for (int each = 0; each < RUNS_PER_RESTART && !isOver(); each++) {
       double share = random.nextDouble();
       int steps = (int) (SHORTEST_RESTART * Math.pow((double) left / SHORTEST_RESTART, share));
@@ -245,6 +256,9 @@ final class RunBatch {
       steps.pickOn(way.node());
     } else if (random.nextDouble() < SPARED) {
       steps.spareUntil(world.history().length() + random.nextInt(1 + stepsEach / 3));
+    }
+    if (hurried && random.nextDouble() < WRITES_INTERRUPTED) {
+      steps.interruptWrites();
     }
     if (hurried && random.nextInt(4) > 0) {
       world.testInvariantsEvery(STEPS_PER_TEST);

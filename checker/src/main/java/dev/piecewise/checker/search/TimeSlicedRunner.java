@@ -18,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -35,18 +36,24 @@ public final class TimeSlicedRunner {
 
   private static final long AIM_PERIOD_MILLIS = 100;
 
+  /** The share of the time after which, where all may pass, lost goals are looked for. */
+  private static final double GOALS_AFTER = 0.25;
+
+  /** To confirm each of 300 passes took one thread longer than a minute's search. */
+  private static final int FEW_PASSES = 4;
+
   /** How many exhaustive searches may be at their memory limit together. */
   private static final int LARGE_SEARCHES = 4;
 
   /**
    * A check, and how to run it. Its threads, time and memory are those of the whole agenda.
    *
-   * @param goals folders with runs to goals. The first keeps those of this search for later ones
+   * @param goals null, or the folder that keeps runs to goals from one search to the next
    */
-  public record Item(Check check, Options options, boolean reported, List<Path> goals) {
+  public record Item(Check check, Options options, boolean reported, Path goals) {
     /** One whose result is reported, and so must be confirmed in a second JVM. */
     public Item(Check check, Options options) {
-      this(check, options, true, List.of());
+      this(check, options, true, null);
     }
   }
 
@@ -71,6 +78,11 @@ public final class TimeSlicedRunner {
   private Probes probes;
 
   private Checker.Policy policy = Checker.Policy.PLAIN;
+
+  /** Null if every pass is confirmed in a second JVM. Else how many have been chosen for that. */
+  private AtomicInteger chosen;
+
+  private boolean owesShares;
 
   /** Null unless samples may be partial. */
   private Overtime overtime;
@@ -111,13 +123,32 @@ public final class TimeSlicedRunner {
    */
   public void allowPartialSamples(Overtime granted) {
     overtime = granted;
-    policy = new Checker.Policy(true, policy.aims());
+    policy = new Checker.Policy(true, policy.aims(), policy.goalsAfter());
   }
 
-  /** Gives most of the time to the checks, and to the runs, that pass some probes. */
-  public void aimAt(Probes edited) {
+  /** Has a second JVM confirm every violation, but only a few passes. */
+  public void confirmFewPasses() {
+    chosen = new AtomicInteger();
+  }
+
+  /** All but the first must have passed the probes, if it aims at some. */
+  private boolean choose(Item item) {
+    int most = !policy.aims() || probes.isReachedBy(item.check.name()) ? FEW_PASSES : 1;
+    return chosen.getAndUpdate(count -> count < most ? count + 1 : count) < most;
+  }
+
+  /**
+   * Gives most of the time to the checks, and to the runs, that pass some probes.
+   *
+   * @param allMayPass whether, after a first part of the time, a check that cannot pass as it
+   *     stands goes first
+   */
+  public void aimAt(Probes edited, boolean allMayPass) {
+    owesShares = allMayPass;
     count(edited);
-    policy = new Checker.Policy(policy.allowsPartial(), true);
+    policy =
+        new Checker.Policy(
+            policy.allowsPartial(), true, allMayPass ? GOALS_AFTER : policy.goalsAfter());
   }
 
   /** Tells of each result as it comes, one at a time, and returns them in the items' order. */
@@ -174,18 +205,19 @@ public final class TimeSlicedRunner {
     return share;
   }
 
-  /**
-   * In the second half, each check that has yet to reach its goals gets its even share after all.
-   */
   private void keepAiming(List<CpuScheduler.Share> shares, ScheduledExecutorService aiming) {
     var aim = new Aim(probes);
     for (int index = 0; index < items.size(); index++) {
       aim.add(items.get(index).check.name(), items.get(index).options.suite(), shares.get(index));
     }
     aim.update(0);
-    double evenSeconds = time.toMillis() / 1e3 * threads / items.size();
+    double evenSeconds = owesShares ? time.toMillis() / 1e3 * threads / items.size() : 0;
     Runnable update =
-        () -> aim.update(timeLeft().compareTo(time.dividedBy(2)) < 0 ? evenSeconds : 0);
+        () ->
+            aim.update(
+                (double) timeLeft().toNanos() < (1 - GOALS_AFTER) * (double) time.toNanos()
+                    ? evenSeconds
+                    : 0);
     var _ = aiming.scheduleWithFixedDelay(update, 0, AIM_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
   }
 
@@ -215,7 +247,8 @@ public final class TimeSlicedRunner {
     try {
       var checker = new Checker(item.check, own, share, onViolation);
       checker.policy = policy;
-      checker.goalFolders = item.goals;
+      checker.goalFolder = item.goals;
+      checker.confirmsPass = chosen == null ? null : () -> choose(item);
       Result result = item.reported ? checker.run() : checker.runUnconfirmed();
       synchronized (this) {
         if (result.isPartial() && !checker.unreachedGoals().isEmpty()) {

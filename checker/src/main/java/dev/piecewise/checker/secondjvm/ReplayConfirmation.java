@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Has the result of one check confirmed in the second JVM. Its supervisor's thread uses it. */
@@ -39,7 +40,14 @@ public final class ReplayConfirmation implements AutoCloseable {
   private final long startNanos = System.nanoTime();
   private final Class<? extends Suite> suite;
   private final Set<URLClassLoader> loaders;
+
+  /** Null unless every pass is confirmed. */
   private final Job preparation;
+
+  /** Null if every pass is confirmed. */
+  private final BooleanSupplier chooses;
+
+  private boolean isChosen;
 
   /** Null if the suite finds the check, or it cannot be copied. */
   private ObjectTransfer.Packed copy;
@@ -54,8 +62,11 @@ public final class ReplayConfirmation implements AutoCloseable {
    * Copies the check before a search can change what it holds, and has the JVM get ready meanwhile.
    *
    * @param main calls {@link ReplayServer#serve}
+   * @param chooses null, or is asked whether a pass of this check is among the few to be confirmed.
+   *     The JVM then gets nothing to do until it says so, or there is a violation
    */
-  public ReplayConfirmation(Check check, Options options, Class<?> main) {
+  public ReplayConfirmation(Check check, Options options, Class<?> main, BooleanSupplier chooses) {
+    this.chooses = chooses;
     this.check = check;
     this.options = options;
     this.main = main;
@@ -73,7 +84,16 @@ public final class ReplayConfirmation implements AutoCloseable {
       }
     }
     loaders = ReplayProcess.beyondTheClassPath(used);
-    preparation = submit(List.of(), null);
+    isChosen = chooses == null;
+    preparation = isChosen ? submit(List.of(), null) : null;
+  }
+
+  private boolean wantsSample() {
+    if (sample != null || obstacle != null) {
+      return false;
+    }
+    isChosen = isChosen || chooses.getAsBoolean();
+    return isChosen;
   }
 
   private boolean canBeMade(Class<? extends Suite> type) {
@@ -87,11 +107,12 @@ public final class ReplayConfirmation implements AutoCloseable {
    * @param runs gives some runs that the search has made
    */
   public void poll(Supplier<List<Trace>> runs) {
-    preparation.reply().getNow(Optional.empty()).ifPresent(this::requireNoRefusal);
-    if (sample == null
-        && obstacle == null
-        && options.time() != null
-        && elapsed().compareTo(options.time().dividedBy(2)) > 0) {
+    if (preparation != null) {
+      preparation.reply().getNow(Optional.empty()).ifPresent(this::requireNoRefusal);
+    }
+    if (options.time() != null
+        && elapsed().compareTo(options.time().dividedBy(2)) > 0
+        && wantsSample()) {
       List<Trace> traces = runs.get();
       sample = traces.isEmpty() ? null : submit(traces, null);
     }
@@ -99,7 +120,7 @@ public final class ReplayConfirmation implements AutoCloseable {
 
   /** Hands in the sample of a search that has passed, unless that has been done. */
   public void finish(Supplier<List<Trace>> runs) {
-    if (sample == null && obstacle == null) {
+    if (wantsSample()) {
       sample = submit(runs.get(), null);
     }
   }
@@ -125,6 +146,8 @@ public final class ReplayConfirmation implements AutoCloseable {
       return result.doubted(
           "it cannot be replayed in another JVM, since it holds %s. Run it with its suite"
               .formatted(obstacle));
+    } else if (!isChosen && result.violation().isEmpty()) {
+      return result;
     }
     Job job =
         result

@@ -69,10 +69,6 @@ public final class CpuScheduler {
       return urgent.getAsBoolean();
     }
 
-    public boolean isBehind() {
-      return favoured.getAsBoolean();
-    }
-
     /** Multiplies its weight, from the next turn that is dealt. */
     public void emphasize(double factor) {
       emphasis = factor;
@@ -98,7 +94,9 @@ public final class CpuScheduler {
       Turn last = searchWorker.turn;
       if (last == null || System.nanoTime() - last.endNanos > 0) {
         var next =
-            new Turn(this, weight * (urgent.getAsBoolean() ? URGENCY : isBehind() ? FAVOUR : 1));
+            new Turn(
+                this,
+                weight * (urgent.getAsBoolean() ? URGENCY : favoured.getAsBoolean() ? FAVOUR : 1));
         synchronized (CpuScheduler.this) {
           waiting.add(next);
           searchWorker.endTurn();

@@ -96,13 +96,15 @@ public final class Monitors {
           .run(() -> monitor.observe(event));
     } catch (ViolationFound violationFound) {
       Violation broken = violationFound.violation;
-      throw broken.kind() == Violation.Kind.ASSERTION
-          ? new ViolationFound(
-              Violation.Kind.MONITOR,
-              broken.promise(),
-              broken.blames(),
-              broken.detail() + evidence(monitor, event))
-          : violationFound;
+      if (broken.kind() != Violation.Kind.ASSERTION) {
+        throw violationFound;
+      }
+      String detail = broken.detail() + evidence(monitor, event);
+      // A monitor of models and drivers judges their neighbours by what those send them.
+      throw new ViolationFound(
+          new Violation(Violation.Kind.MONITOR, broken.promise(), broken.blames(), detail),
+          event instanceof Event.Delivered
+              && closedSystem.composition.hasOnlyModels(watch.scope()));
     }
   }
 

@@ -47,9 +47,10 @@ public final class ResourceLimits {
     ended = condition;
   }
 
-  public boolean isPastHalfTime() {
+  public boolean hasUsed(double shareOfTime) {
     Duration limit = time;
-    return limit != null && System.nanoTime() - startNanos > limit.toNanos() / 2;
+    return limit != null
+        && (double) (System.nanoTime() - startNanos) > shareOfTime * (double) limit.toNanos();
   }
 
   /** Whether another search has found what all were looking for. */

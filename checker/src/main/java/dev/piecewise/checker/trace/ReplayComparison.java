@@ -14,6 +14,7 @@ public final class ReplayComparison {
 
   private final Trace trace;
   private final StepMatching matching;
+  private final boolean comparesEffects;
   private final StringBuilder report = new StringBuilder();
   private int step;
   private boolean anyTaken;
@@ -25,6 +26,7 @@ public final class ReplayComparison {
   public ReplayComparison(Trace trace, StepMatching matching) {
     this.trace = trace;
     this.matching = matching;
+    comparesEffects = trace.hasEffects();
   }
 
   /** The trace's next step cannot be taken. */
@@ -45,13 +47,16 @@ public final class ReplayComparison {
   public void begin(Trace.Entry entry) {
     step++;
     anyTaken = true;
-    report.append(divergence == null ? entry.text(step) : "");
+    report.append(divergence == null && comparesEffects ? entry.text(step) : "");
   }
 
   public void compare(Trace.Entry before, Trace.Entry now) {
     // A choice that is new may have taken the answer that led to the bug.
     sameChoices &= now.choices().isEmpty() || now.choices().equals(before.choices());
-    if (!matching.isSame(before, now)) {
+    if (divergence == null && !comparesEffects) {
+      report.append(now.text(step));
+    }
+    if (!matching.isSame(before, comparesEffects ? now : now.withoutEffects())) {
       diverge("it now goes like this:\n" + now.text(step).stripTrailing());
     }
   }

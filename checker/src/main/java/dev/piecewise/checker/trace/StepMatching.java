@@ -32,19 +32,30 @@ public enum StepMatching {
     Matcher namesake = NAMESAKE.matcher(entry.input());
     int rank = namesake.find() ? Integer.parseInt(namesake.group(1)) : 0;
     var wanted = new StepText(namesake.replaceFirst(""));
-    List<Candidate> candidates =
-        possible.stream()
-            .filter(entry::mayName)
-            .distinct()
-            .map(each -> new Candidate(each, new StepText(TraceText.oneLine(each))))
-            .toList();
+    List<Candidate> candidates = candidatesFor(entry, possible, true);
     List<Candidate> agreeing =
         candidates.stream().filter(each -> each.text.agreesWith(wanted)).toList();
     if (!agreeing.isEmpty()) {
       return Optional.of(agreeing.get(Math.min(rank, agreeing.size() - 1)).input);
     }
+    return this == NEAREST
+        ? nearest(wanted, candidates)
+            .or(() -> nearest(wanted, candidatesFor(entry, possible, false)))
+        : Optional.empty();
+  }
+
+  private static List<Candidate> candidatesFor(
+      Trace.Entry entry, List<StepInput> possible, boolean ofItsClass) {
+    return possible.stream()
+        .filter(each -> entry.mayName(each, ofItsClass))
+        .distinct()
+        .map(each -> new Candidate(each, new StepText(TraceText.oneLine(each))))
+        .toList();
+  }
+
+  private static Optional<StepInput> nearest(StepText wanted, List<Candidate> candidates) {
     return candidates.stream()
-        .filter(each -> this == NEAREST && isSameKind(wanted, each.text))
+        .filter(each -> isSameKind(wanted, each.text))
         .max(Comparator.comparingLong(each -> each.text.fieldsInCommonWith(wanted)))
         .map(Candidate::input);
   }

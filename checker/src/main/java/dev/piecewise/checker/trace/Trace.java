@@ -7,6 +7,7 @@ import dev.piecewise.checker.step.InFlightMessage;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.StepInput;
 import dev.piecewise.checker.value.TraceText;
+import dev.piecewise.checker.value.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -26,6 +27,15 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
   static final String INDENT = "      ";
   static final String CHOICES = "choices ";
   static final String CUT = "cut short, with effects done: ";
+
+  /** As it is stored beside its bug, at half the size. A replay prints the effects anew. */
+  public Trace withoutEffects() {
+    return new Trace(check, suite, headline, entries.stream().map(Entry::withoutEffects).toList());
+  }
+
+  boolean hasEffects() {
+    return entries.stream().anyMatch(entry -> !entry.effects.isEmpty());
+  }
 
   /** One step, and what its handler did. */
   public record Entry(String input, List<Integer> choices, int cut, List<String> effects) {
@@ -51,7 +61,7 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
       var namesakes = new ArrayList<StepInput>();
       for (StepInput each : possible) {
         if (each.getClass() == stepInput.getClass()
-            && mayBeCalled(each, text)
+            && mayBeCalled(each, text, true)
             && namesakes.stream().noneMatch(each::isExactly)
             && oneLine(each).equals(text)) {
           namesakes.add(each);
@@ -68,31 +78,38 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
     /** The input that this entry names, if it is possible. */
     public Optional<StepInput> among(List<StepInput> possible) {
       return possible.stream()
-          .filter(this::mayName)
-          .filter(each -> input.startsWith(nameOf(each, List.of())))
+          .filter(each -> mayName(each, true))
+          .filter(each -> input.startsWith(oneLine(each)))
           .filter(each -> nameOf(each, possible).equals(input))
           .findFirst();
     }
 
-    boolean mayName(StepInput stepInput) {
-      return mayBeCalled(stepInput, input);
+    /** Takes whether a message must be of the same class. */
+    boolean mayName(StepInput stepInput, boolean ofItsClass) {
+      return mayBeCalled(stepInput, input, ofItsClass);
     }
 
     /** Far cheaper than to print a message, and in a large system thousands are possible. */
-    private static boolean mayBeCalled(StepInput stepInput, String name) {
+    private static boolean mayBeCalled(StepInput stepInput, String name, boolean ofItsClass) {
       return switch (stepInput) {
-        case StepInput.Deliver(var inFlightMessage) ->
-            name.startsWith("deliver ") && mayBeIn(inFlightMessage, name);
-        case StepInput.Duplicate(var inFlightMessage) ->
-            name.startsWith("deliver a") && mayBeIn(inFlightMessage, name);
-        case StepInput.Lose(var inFlightMessage) ->
-            name.startsWith("lose ") && mayBeIn(inFlightMessage, name);
-        default -> true;
+        case StepInput.Deliver(var message) ->
+            name.startsWith("deliver ") && mayBeIn(message, name, ofItsClass);
+        case StepInput.Duplicate(var message) ->
+            name.startsWith("deliver a") && mayBeIn(message, name, ofItsClass);
+        case StepInput.Lose(var message) ->
+            name.startsWith("lose ") && mayBeIn(message, name, ofItsClass);
+        case StepInput.Act _ -> name.contains(" chooses to ");
+        default -> !name.startsWith("deliver ") && !name.startsWith("lose ");
       };
     }
 
-    private static boolean mayBeIn(InFlightMessage inFlightMessage, String name) {
-      return name.contains(oneLine(inFlightMessage.to()));
+    private static boolean mayBeIn(InFlightMessage message, String name, boolean ofItsClass) {
+      return (!ofItsClass || name.contains(Values.nameOfRecord(message.message())))
+          && name.contains(oneLine(message.to()));
+    }
+
+    Entry withoutEffects() {
+      return new Entry(input, choices, cut, List.of());
     }
 
     public Entry named(String name) {

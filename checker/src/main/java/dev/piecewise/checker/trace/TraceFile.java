@@ -45,7 +45,10 @@ public final class TraceFile {
     }
   }
 
-  /** Writes a run without a violation. Another process sees the old file or the new one. */
+  /**
+   * Writes a run without the details of a violation. Another process sees the old file or the new
+   * one.
+   */
   public static void replace(Path file, Trace trace) throws IOException {
     Path part =
         Files.createDirectories(file.getParent()).resolve(ProcessHandle.current().pid() + ".part");

@@ -1,6 +1,8 @@
 package dev.piecewise.checker.value;
 
 import dev.piecewise.checker.agent.Agent;
+import dev.piecewise.checker.agent.FieldHandles;
+import dev.piecewise.machine.Bytes;
 import java.lang.ref.Reference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -14,6 +16,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.ListResourceBundle;
 import java.util.Map;
@@ -79,6 +82,7 @@ public final class ReachableContents {
   private record Holder(Object object, List<Object> parts) {}
 
   private final List<Holder> holders = new ArrayList<>();
+  private final Set<Class<?>> behindHandles = new LinkedHashSet<>();
   private Class<?> opaque;
 
   public ReachableContents(Object root) {
@@ -90,6 +94,7 @@ public final class ReachableContents {
       Object object = reached.removeLast();
       if (object != null) {
         reached.addAll(wrapped.behind(object));
+        behindHandles.addAll(FieldHandles.classesBehind(object));
       }
       if (object instanceof ThreadLocal || object instanceof ClassValue) {
         opaque = object instanceof ThreadLocal ? ThreadLocal.class : ClassValue.class;
@@ -211,13 +216,22 @@ public final class ReachableContents {
     }
   }
 
+  /** A name says that only of classes whose code is known. */
   private static boolean cachesHashCode(Field field) {
-    return field.getType() == int.class && field.getName().matches("(?i).*hash(code)?");
+    Class<?> owner = field.getDeclaringClass();
+    return (owner.getClassLoader() == null || owner.getName().equals(Bytes.class.getName()))
+        && field.getType() == int.class
+        && field.getName().matches("(?i).*hash(code)?");
   }
 
   /** A class among the contents that keeps its own elsewhere, so that no change would show. */
   public Optional<Class<?>> opaquePart() {
     return Optional.ofNullable(opaque);
+  }
+
+  /** See {@link FieldHandles}. */
+  public Set<Class<?>> classesBehindHandles() {
+    return behindHandles;
   }
 
   public boolean mayChange() {
@@ -241,7 +255,7 @@ public final class ReachableContents {
   }
 
   /** Boxes and the entries of a view are made anew at each listing. */
-  private static boolean isSame(Object first, Object now) {
+  public static boolean isSame(Object first, Object now) {
     return first == now
         || ((Values.lacksIdentity(first) || first instanceof Map.Entry<?, ?>) && first.equals(now));
   }

@@ -11,7 +11,18 @@ public final class TraceText {
   private TraceText() {}
 
   public static String oneLine(Object thing) {
-    return encodable(BREAK.matcher(thing.toString()).replaceAll(" "));
+    String text = thing.toString();
+    return isPlain(text) ? text : encodable(BREAK.matcher(text).replaceAll(" "));
+  }
+
+  /** The two patterns took a fifth of the time to follow a trace. */
+  private static boolean isPlain(String text) {
+    for (int at = 0; at < text.length(); at++) {
+      if (text.charAt(at) < ' ' || text.charAt(at) > '~') {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** UTF-8 has no bytes for half a surrogate pair. */

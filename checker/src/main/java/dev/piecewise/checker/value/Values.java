@@ -313,4 +313,11 @@ public final class Values {
     parts(value, classLayout).forEach(part -> parts.add(replaceRefs(part, replacement)));
     return assemble(classLayout.kind, classLayout, parts, toleratesNull(value), false);
   }
+
+  /** How {@link #render} begins for a record, which is cheap to tell. Empty for other values. */
+  public static String nameOfRecord(Object value) {
+    return value instanceof Record && ClassLayout.of(value).kind == ClassLayout.Kind.RECORD
+        ? value.getClass().getSimpleName()
+        : "";
+  }
 }

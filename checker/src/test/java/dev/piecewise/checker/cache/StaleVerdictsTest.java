@@ -121,7 +121,9 @@ class StaleVerdictsTest {
 
   private void learn(Build build, Check check, Optional<SearchEffort> given) throws IOException {
     Result result = check.run(Options.standard().threads(1).traces(folder));
-    verdicts().learn(result, build.hash(), given, Set.of());
+    verdicts()
+        .learn(
+            new VerdictCache.Remembered(result, Set.of(), Optional.empty()), build.hash(), given);
   }
 
   private Build pass(SearchEffort given) throws Exception {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.rules.StepRules;
+import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
@@ -45,6 +47,32 @@ class PieceCoverageTest {
         context.mark("opened");
       }
     }
+  }
+
+  private static final class DoorRules implements StepRules {
+    @Override
+    public void check(Transition step) {
+      step.require(step.machine(Door.class) != null, "it never stops");
+      step.forEachSent((_, message) -> checkSent(step, message));
+    }
+
+    private static void checkSent(Transition step, Object message) {
+      switch (message) {
+        case Message.Knock knock ->
+            step.require(step.received() == null, "it knocks unasked", knock);
+        default -> {}
+      }
+    }
+  }
+
+  @Test
+  void whatIsSentAndHasNoStepRuleIsListed() {
+    var coverageHits = new CoverageHits();
+    Piece door = Piece.real("door").bind(_ -> new Door(), DOOR).obeying(DoorRules::new);
+    Check check = Check.named("door").of(door.start(DOOR.at(0)));
+    check.observedBy(coverageHits).run(Options.standard().threads(1));
+    assertThat(PieceCoverage.of(List.of(check), coverageHits.items()).getFirst().report())
+        .endsWith("\n  no step rule for: PieceCoverageTest.Message.Kick");
   }
 
   @Test

@@ -243,6 +243,15 @@ class DriftTest {
   }
 
   @Test
+  void norIsADriverThatWasTheFirstToNotice() {
+    var noticed = new DriftDiagnosis("any client", Optional.empty(), Optional.empty());
+    assertThat(noticed.sparing(Set.of("any client"), List.of("server")).blames())
+        .isEqualTo("server");
+    assertThat(noticed.sparing(Set.of("store model"), List.of("server")).blames())
+        .isEqualTo("any client");
+  }
+
+  @Test
   void aModelIsNotBlamedIfOnlyRealCodeHasChanged() {
     var loose = new DriftFinding(DriftFinding.Kind.TOO_LOOSE, "", "server model", Optional.empty());
     var driftDiagnosis = new DriftDiagnosis("server model", Optional.empty(), Optional.of(loose));

@@ -6,27 +6,35 @@ import dev.piecewise.audit.ledger.Ledger;
 import dev.piecewise.audit.ledger.RetryPolicy;
 import dev.piecewise.audit.ledger.Skew;
 import dev.piecewise.audit.ledger.Traffic;
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.admin.ClusterSnapshot;
 import dev.piecewise.store.admin.Exit;
 import dev.piecewise.store.admin.LedgerKeys;
 import dev.piecewise.store.admin.LocalCluster;
 import dev.piecewise.store.admin.ScratchCluster;
 import dev.piecewise.store.admin.ShapeOptions;
+import dev.piecewise.store.admin.Status;
 import dev.piecewise.store.admin.Status.Health;
 import dev.piecewise.store.admin.TargetOptions;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.KeySource;
+import dev.piecewise.store.backup.KeySource;
+import dev.piecewise.store.client.Cluster;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -46,6 +54,9 @@ import picocli.CommandLine.Spec;
 public final class BenchCommand implements Callable<Integer> {
   /** Beyond this, writing or reading every account would take hours. */
   private static final long MOST_ACCOUNTS_UNLESS_LOADED = 1_000_000_000;
+
+  private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(30);
+  private static final Duration BETWEEN_SURVEYS = Duration.ofMillis(500);
 
   @Spec private CommandSpec spec;
 
@@ -91,9 +102,10 @@ public final class BenchCommand implements Callable<Integer> {
         "Changes the ledger: uniform; one-key, in every transfer; moving, hot spots every 2 s;"
             + " hot-reads, eight times as many; bursts, of four times the rate for 100 ms a"
             + " second; hottest-share, only what touches the hottest of 256 shards among 4"
-            + " billion accounts, of which --rate 3550 is the share of 40,000.",
+            + " billion accounts, of which --rate 3550 is the share of 40,000;"
+            + " patient, clients that resend after 3 s of silence in place of 100 ms.",
         "Or adds to it: wide, TXN and MGET of 100 accounts; watch, loops; large, values; stock,"
-            + " MULTI/EXEC, SET and GET."
+            + " MULTI/EXEC, SET and GET; history, an XADD on both accounts of each transfer."
       })
   private List<WorkloadVariant> twists = List.of();
 
@@ -213,10 +225,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (json) {
       out.println(Json.write(report));
     } else {
-      if (timeline) {
-        report.printTimeline(out);
-      }
-      report.print(out);
+      report.printSummary(out);
     }
     return report.auditPassed() ? Exit.HELD : Exit.FAILED;
   }
@@ -269,26 +278,26 @@ public final class BenchCommand implements Callable<Integer> {
       ClusterConfig config, Optional<LocalCluster> local, Traffic traffic, Generators generators)
       throws IOException, InterruptedException {
     int rate = rates.getFirst();
-    long ownSeed = seed == null ? ThreadLocalRandom.current().nextLong(1L << 48) : seed;
-    long chosenSeed = generators.gather(ownSeed, Long.class).getFirst();
-    ClusterSnapshot clusterSnapshot = ClusterSnapshot.of(config);
-    long unavailable = clusterSnapshot.status().count(Health.UNAVAILABLE);
-    if (unavailable > 0) {
-      throw new Exit(Exit.FAILED, unavailable + " shards do not serve: see status.");
-    }
-    clusterSnapshot.requireAccess();
+    // Generators that each made a survey could choose different nodes.
+    Survey survey =
+        generators.gather(generators.index() == 0 ? survey(config) : null, Survey.class).getFirst();
+    long chosenSeed = survey.seed;
+    var nodes =
+        new Cluster(
+            survey.via.stream().map(Address::resolve).toList(),
+            ClusterSnapshot.clientDialler(config),
+            survey.shardOfSlot::get);
     Skew skew = Exit.onBadInput(() -> WorkloadVariant.skew(twists, zipf, rate));
     Ledger ledger =
         Exit.onBadInput(
-            () -> {
-              return new Ledger(
-                  via.choose(clusterSnapshot, connections, chosenSeed),
-                  accounts,
-                  skew,
-                  chosenSeed,
-                  clusterSnapshot.atlas().config().retention(),
-                  generators);
-            });
+            () ->
+                new Ledger(
+                    nodes,
+                    accounts,
+                    skew,
+                    chosenSeed,
+                    Duration.ofSeconds(survey.retentionSeconds),
+                    generators));
     if (reuse) {
       progress("Reading %,d accounts...".formatted(accounts));
       ledger.adoptAccounts();
@@ -316,7 +325,10 @@ public final class BenchCommand implements Callable<Integer> {
             generators,
             WorkloadVariant.sidelines(twists),
             setting,
-            this::progress);
+            this::progress,
+            generators.index() == 0 ? this::showFigures : _ -> {});
+    String hottest = ledger.hottestKey();
+    progress("The hottest account is %s, on shard %d.".formatted(hottest, nodes.shardOf(hottest)));
     progress("Warming up for %d s, then measuring...".formatted(warmUp.toSeconds()));
     if (overload != null) {
       return new OverloadBenchmark(run, traffic).offer(overload);
@@ -330,7 +342,54 @@ public final class BenchCommand implements Callable<Integer> {
           traffic);
     }
     Run.Measured measured = run.measure(traffic);
-    return new BenchReport(setting, measured, timeline, run.audit());
+    return run.audited(audit -> new BenchReport(setting, measured, timeline, audit));
+  }
+
+  /** What generator 0 settles for all. */
+  record Survey(long seed, List<Address> via, List<Integer> shardOfSlot, long retentionSeconds) {}
+
+  private Survey survey(ClusterConfig config) throws InterruptedException {
+    long chosenSeed = seed == null ? ThreadLocalRandom.current().nextLong(1L << 48) : seed;
+    ClusterSnapshot snapshot = awaitService(config);
+    snapshot.requireAccess();
+    return new Survey(
+        chosenSeed,
+        Exit.onBadInput(() -> via.choose(snapshot, connections, chosenSeed)),
+        IntStream.range(0, Cluster.SLOTS).mapToObj(snapshot.atlas()::shardOf).toList(),
+        snapshot.atlas().config().retention().toSeconds());
+  }
+
+  /** Among many shards one is often between leaders, so each need only be seen to serve once. */
+  private static ClusterSnapshot awaitService(ClusterConfig config) throws InterruptedException {
+    Instant deadline = Instant.now().plus(ELECTION_PATIENCE);
+    ClusterSnapshot snapshot = ClusterSnapshot.of(config);
+    Set<Integer> waiting = unavailableIn(snapshot);
+    while (!waiting.isEmpty()) {
+      if (Instant.now().isAfter(deadline)) {
+        throw new Exit(Exit.FAILED, waiting.size() + " shards do not serve: see status.");
+      }
+      Thread.sleep(BETWEEN_SURVEYS);
+      snapshot = ClusterSnapshot.of(config);
+      waiting.retainAll(unavailableIn(snapshot));
+    }
+    return snapshot;
+  }
+
+  private static Set<Integer> unavailableIn(ClusterSnapshot snapshot) {
+    return snapshot.status().shards().stream()
+        .filter(shard -> shard.state() == Health.UNAVAILABLE)
+        .map(Status.Shard::id)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** With {@code --json}, standard output is kept for the one document. */
+  private void showFigures(Report report) {
+    PrintWriter out = json ? spec.commandLine().getErr() : spec.commandLine().getOut();
+    if (timeline && !json) {
+      report.printTimeline(out);
+    }
+    report.printFigures(out);
+    out.flush();
   }
 
   private void progress(String line) {

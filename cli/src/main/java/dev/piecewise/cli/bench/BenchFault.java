@@ -12,6 +12,8 @@ enum BenchFault {
   CUT_OFF(1_000),
   SPLIT(500),
   MOVE(500),
+  /** The lead alone goes to another member, as in the balancer's moves. */
+  HAND_OVER(100),
   /** Every node at once. Its limit is on the wait beyond the pause itself. */
   PAUSE_ALL(2_000);
 

@@ -6,6 +6,7 @@ import dev.piecewise.audit.ledger.Tick;
 import dev.piecewise.audit.ledger.Verdict;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 
 /**
@@ -62,29 +63,30 @@ public record BenchReport(
   }
 
   @Override
-  public void print(PrintWriter out) {
+  public void printFigures(PrintWriter out) {
     setting.print(out);
     out.printf(
-        "Offered %,.0f transfers/s for %.0f s: %,d committed, %,d declined."
+        "Offered %,.0f transfers/s for %.0f s: %,d committed, %,d of them late, and %,d declined."
             + " Requests unanswered: %,d. Resends: %,d.%n%n",
         setting.offeredPerSecond,
         figures.seconds(),
         figures.committed(),
+        figures.committedLate(),
         figures.declined(),
         figures.unanswered(),
         figures.resends());
-    printWaits(out);
+    printWaits(figures, others, out);
     costs.print(out);
-    printAudit(audit, out);
-    out.printf(
-        "%,.0f committed transfers/s, %s the limits (p99 %.0f ms, p99.9 %.0f ms).%n",
-        committedPerSecond,
-        withinLimits ? "within" : "NOT within",
-        LoadStatistics.P99_LIMIT_MS,
-        LoadStatistics.P999_LIMIT_MS);
   }
 
-  private void printWaits(PrintWriter out) {
+  @Override
+  public void printSummary(PrintWriter out) {
+    var step = new RateSweepReport.Step((int) setting.offeredPerSecond, figures, costs);
+    RateSweepReport.printSteps(List.of(step), out);
+    printAudit(audit, out);
+  }
+
+  static void printWaits(LoadStatistics figures, Map<String, Spread> others, PrintWriter out) {
     out.printf(
         "%-22s %12s %9s %9s %9s %9s%n", "Waits, in ms", "count", "p50", "p99", "p99.9", "longest");
     printRow(out, "all requests", figures.all());

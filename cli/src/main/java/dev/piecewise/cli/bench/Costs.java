@@ -1,7 +1,7 @@
 package dev.piecewise.cli.bench;
 
 import dev.piecewise.store.admin.ClusterSnapshot;
-import dev.piecewise.store.server.node.NodeReport;
+import dev.piecewise.store.node.NodeReport;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;

@@ -114,8 +114,10 @@ final class FailoverBenchmark {
       case CUT_OFF -> firewall.cutOff(node);
       case SPLIT -> change("split", hottest, "--at=" + cutOf(hottest));
       case MOVE -> change("move", hottest, "--to=" + destinationOf(hottest, status));
+      case HAND_OVER -> change("move", hottest, "--lead=" + nextMemberOf(hottest));
     }
-    boolean reshards = benchFault == BenchFault.SPLIT || benchFault == BenchFault.MOVE;
+    boolean reshards =
+        List.of(BenchFault.SPLIT, BenchFault.MOVE, BenchFault.HAND_OVER).contains(benchFault);
     Thread.sleep(reshards ? Duration.ZERO : options.away);
     int back = load.awaitTick();
     switch (benchFault) {
@@ -123,7 +125,7 @@ final class FailoverBenchmark {
       case PAUSE -> processes.resume(List.of(node));
       case PAUSE_ALL -> processes.resume(cluster.ids());
       case CUT_OFF -> firewall.heal();
-      case SPLIT, MOVE -> {}
+      case SPLIT, MOVE, HAND_OVER -> {}
     }
     List<Integer> deposed = reshards ? List.of(hottest.id()) : ledBy(node, status);
     awaitHealing(node, reshards ? List.of() : deposed);
@@ -183,6 +185,11 @@ final class FailoverBenchmark {
         .limit(shard.replicas().size())
         .map(String::valueOf)
         .collect(Collectors.joining(","));
+  }
+
+  private static int nextMemberOf(Status.Shard shard) {
+    List<Integer> members = shard.replicas();
+    return members.get((members.indexOf(shard.leader()) + 1) % members.size());
   }
 
   private void change(String verb, Status.Shard shard, String how) {

@@ -2,7 +2,7 @@ package dev.piecewise.cli.bench;
 
 import dev.piecewise.audit.ledger.Generators;
 import dev.piecewise.store.admin.Exit;
-import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.node.Address;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.regex.Matcher;

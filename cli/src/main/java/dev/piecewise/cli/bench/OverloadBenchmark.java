@@ -63,7 +63,8 @@ final class OverloadBenchmark {
     run.progress().accept("Offering %,.0f transfers/s for %d s...".formatted(rate, seconds));
     Duration time = Duration.ofSeconds(SECONDS_BEFORE + seconds + SECONDS_AFTER);
     Run.Measured surge = run.measure(traffic(rate, STEP_RAMP, time, retryPolicy));
-    return OverloadReport.of(run.setting(), clients, steps, peak, surge, run.audit());
+    return run.audited(
+        audit -> OverloadReport.of(run.setting(), clients, steps, peak, surge, audit));
   }
 
   private List<Step> climb() throws IOException, InterruptedException {

@@ -74,7 +74,7 @@ record OverloadReport(
   }
 
   @Override
-  public void print(PrintWriter out) {
+  public void printFigures(PrintWriter out) {
     setting.print(out);
     out.printf(
         "%n%6s %10s %10s %10s %9s %9s%n", "second", "committed", "refusals", "lost", "p50", "p99");
@@ -95,7 +95,10 @@ record OverloadReport(
     }
     out.println();
     costs.print(out);
-    BenchReport.printAudit(audit, out);
+  }
+
+  @Override
+  public void printSummary(PrintWriter out) {
     out.printf(
         "The peak was %,.0f committed transfers/s. Offered %,.0f/s by %s clients, it kept %.0f%% of"
             + " that.%nRefusals took %.0f ms (p99 %.0f ms). %s%n",
@@ -108,5 +111,6 @@ record OverloadReport(
         Double.isFinite(secondsToRecover)
             ? "It was back to normal within %.0f s.".formatted(secondsToRecover)
             : "It did NOT return to normal.");
+    BenchReport.printAudit(audit, out);
   }
 }

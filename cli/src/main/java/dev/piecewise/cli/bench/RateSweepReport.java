@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The result of {@code bench} at several rates, one after the other, with one audit. */
 public record RateSweepReport(
@@ -19,19 +20,38 @@ public record RateSweepReport(
   /** With a median beyond this the cluster is behind for good, and higher rates say nothing new. */
   private static final double HOPELESS_MS = 1_000;
 
+  private static final String HEADING =
+      "offered in-time   late    p50    p99  p99.9 hottest CPU-us  bytes resends elected  busy"
+          + " stolen within limits";
+
   public record Step(
       int offeredPerSecond,
       double committedPerSecond,
       boolean withinLimits,
       LoadStatistics figures,
       Costs costs) {
-    public Step(Traffic traffic, LoadStatistics figures, Costs costs) {
-      this(
-          (int) traffic.transfersPerSecond(),
-          figures.committedPerSecond(),
-          figures.withinLimits(),
-          figures,
-          costs);
+    public Step(int offeredPerSecond, LoadStatistics figures, Costs costs) {
+      this(offeredPerSecond, figures.committedPerSecond(), figures.withinLimits(), figures, costs);
+    }
+
+    private String line() {
+      LoadStatistics.Spread all = figures.all();
+      return "%7d %7.0f %6.0f %6.1f %6.1f %6.0f %7.0f %6.0f %6.0f %7d %7d %4.0f%% %6.1f %s"
+          .formatted(
+              offeredPerSecond,
+              committedPerSecond,
+              figures.committedLate() / figures.seconds(),
+              all.p50Ms(),
+              all.p99Ms(),
+              all.p999Ms(),
+              figures.worstOfHottest().p99Ms(),
+              costs.cpuMicrosPerCommit(),
+              costs.writtenBytesPerCommit(),
+              figures.resends(),
+              costs.leaderChanges(),
+              100 * costs.host().busiestThread(),
+              costs.host().stolenCores(),
+              figures.missedLimit().map(limit -> "NO: " + limit).orElse("yes"));
     }
   }
 
@@ -47,11 +67,13 @@ public record RateSweepReport(
           run.progress()
               .accept("Offering %,.0f transfers/s...".formatted(traffic.transfersPerSecond()));
           Run.Measured measured = run.measure(traffic);
-          return new Step(traffic, measured.figures(), measured.costs());
+          var step =
+              new Step((int) traffic.transfersPerSecond(), measured.figures(), measured.costs());
+          run.progress().accept("%s%n%s".formatted(HEADING, step.line()));
+          return step;
         };
     List<Step> steps = climb(meter, first, rates);
-    Verdict audit = run.audit();
-    return new RateSweepReport(run.setting(), audit.passed(), steps, audit);
+    return run.audited(audit -> new RateSweepReport(run.setting(), audit.passed(), steps, audit));
   }
 
   public static List<Step> climb(Meter meter, Traffic first, List<Integer> rates)
@@ -78,28 +100,24 @@ public record RateSweepReport(
   }
 
   @Override
-  public void print(PrintWriter out) {
+  public void printFigures(PrintWriter out) {
     setting.print(out);
-    out.println(
-        "offered committed    p50    p99  p99.9 longest hottest  CPU us load us elected within");
     for (Step step : steps) {
-      LoadStatistics.Spread all = step.figures.all();
-      out.printf(
-          "%7d %9.0f %6.1f %6.1f %6.1f %7.0f %7.1f %7.0f %7.0f %7d %s%n",
-          step.offeredPerSecond,
-          step.committedPerSecond,
-          all.p50Ms(),
-          all.p99Ms(),
-          all.p999Ms(),
-          all.longestMs(),
-          step.figures.worstOfHottest().p99Ms(),
-          step.costs.cpuMicrosPerCommit(),
-          step.costs.loadCpuMicrosPerCommit(),
-          step.costs.leaderChanges(),
-          step.withinLimits ? "yes" : "NO");
+      out.printf("%nOffered %,d transfers/s:%n", step.offeredPerSecond);
+      BenchReport.printWaits(step.figures, Map.of(), out);
+      step.costs.print(out);
     }
-    steps.forEach(step -> step.costs.host().print(out));
+  }
+
+  @Override
+  public void printSummary(PrintWriter out) {
+    printSteps(steps, out);
     BenchReport.printAudit(audit, out);
+  }
+
+  static void printSteps(List<Step> steps, PrintWriter out) {
+    out.println(HEADING);
+    steps.forEach(step -> out.println(step.line()));
     out.printf(
         "%,.0f committed transfers/s at most within the limits.%n",
         steps.stream()

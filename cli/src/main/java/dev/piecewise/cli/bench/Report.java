@@ -6,7 +6,11 @@ import java.io.PrintWriter;
 interface Report {
   boolean auditPassed();
 
-  void print(PrintWriter out);
+  /** All that was measured. It says nothing of the audit, so it can be shown before that. */
+  void printFigures(PrintWriter out);
+
+  /** The main figures in a few lines, and the audit's verdict. */
+  void printSummary(PrintWriter out);
 
   /** Nothing, for a report that has one of its own. */
   default void printTimeline(PrintWriter out) {}

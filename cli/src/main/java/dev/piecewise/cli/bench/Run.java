@@ -10,19 +10,21 @@ import dev.piecewise.audit.ledger.SideWorkload;
 import dev.piecewise.audit.ledger.Traffic;
 import dev.piecewise.audit.ledger.Verdict;
 import dev.piecewise.store.admin.ClusterSnapshot;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.NodeReport;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.NodeReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A ledger that is ready for load.
  *
  * @param progress takes a line for whoever is watching
+ * @param beforeAudit takes the report as soon as its figures are known
  */
 record Run(
     ClusterConfig config,
@@ -31,7 +33,8 @@ record Run(
     Generators generators,
     Set<SideWorkload> sidelines,
     BenchReport.Setting setting,
-    Consumer<String> progress) {
+    Consumer<String> progress,
+    Consumer<Report> beforeAudit) {
   private static final int REQUESTS_PER_SECOND_FOR_A_LANE = 20_000;
 
   /** How long a node may take to report its costs. */
@@ -79,19 +82,23 @@ record Run(
       load.awaitWarmUp();
       List<FailoverBenchmark.Episode> episodes = failoverBenchmark.run(load);
       LoadStatistics loadStatistics = load.stop();
-      return new StallReport(setting, episodes, loadStatistics, audit());
+      return audited(audit -> new StallReport(setting, episodes, loadStatistics, audit));
     }
   }
 
   /** An audit that cannot finish has failed, but the figures of the run are still worth having. */
-  Verdict audit() throws InterruptedException {
+  <R extends Report> R audited(Function<Verdict, R> report) throws InterruptedException {
+    beforeAudit.accept(report.apply(failed("it has not run")));
     progress.accept("Auditing...");
     try {
-      return ledger.audit();
+      return report.apply(ledger.audit());
     } catch (IOException failure) {
-      return new Verdict(
-          0, 0, 0, 0, 0, 0, 0, 1, List.of("it could not finish: " + failure.getMessage()));
+      return report.apply(failed("it could not finish: " + failure.getMessage()));
     }
+  }
+
+  private static Verdict failed(String reason) {
+    return new Verdict(0, 0, 0, 0, 0, 0, 0, 1, List.of(reason));
   }
 
   private Duration cpuOfAllSince(Duration ownBefore) throws IOException {

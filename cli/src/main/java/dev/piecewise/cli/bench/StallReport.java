@@ -98,10 +98,21 @@ record StallReport(
   }
 
   @Override
-  public void print(PrintWriter out) {
+  public void printFigures(PrintWriter out) {
     setting.print(out);
+    printStalls(out);
+  }
+
+  @Override
+  public void printSummary(PrintWriter out) {
+    printStalls(out);
+    BenchReport.printAudit(audit, out);
+  }
+
+  private void printStalls(PrintWriter out) {
     out.printf(
-        "%,.0f committed transfers/s for %.0f s; p50 %.1f ms, p99 %.1f ms; %,d unanswered.%n",
+        "%,.0f transfers/s committed in time for %.0f s; p50 %.1f ms, p99 %.1f ms; %,d"
+            + " unanswered.%n",
         committedPerSecond,
         figures.seconds(),
         figures.all().p50Ms(),
@@ -110,7 +121,6 @@ record StallReport(
     for (BenchFault benchFault : stalls.stream().map(Stall::fault).distinct().toList()) {
       print(benchFault, stalls.stream().filter(stall -> stall.fault == benchFault).toList(), out);
     }
-    BenchReport.printAudit(audit, out);
   }
 
   private static void print(BenchFault benchFault, List<Stall> stalls, PrintWriter out) {

@@ -3,6 +3,7 @@ package dev.piecewise.cli.bench;
 import dev.piecewise.audit.ledger.RetryPolicy;
 import dev.piecewise.audit.ledger.SideWorkload;
 import dev.piecewise.audit.ledger.Skew;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -19,12 +20,15 @@ enum WorkloadVariant {
   MOVING,
   HOT_READS,
   BURSTS,
+  PATIENT,
+  HISTORY,
   WIDE(SideWorkload.WIDE_TRANSACTIONS, SideWorkload.WIDE_READS),
   WATCH(SideWorkload.WATCH_LOOPS),
   LARGE(SideWorkload.LARGE_VALUES),
   STOCK(SideWorkload.MULTI_EXEC, SideWorkload.SMALL_VALUES);
 
   private static final int SECONDS_BETWEEN_MOVES = 2;
+  private static final Duration JAVA_CLIENTS_SILENCE = Duration.ofSeconds(3);
   private static final double HEAVY_READS_PER_TRANSFER = 2;
 
   // A tenth of each second has four times the rate, and the average stays as it was.
@@ -44,7 +48,8 @@ enum WorkloadVariant {
         twists.contains(UNIFORM) ? 0 : zipf,
         twists.contains(ONE_KEY),
         twists.contains(MOVING) ? (long) SECONDS_BETWEEN_MOVES * transfersPerSecond : Skew.NEVER,
-        twists.contains(HOTTEST_SHARE));
+        twists.contains(HOTTEST_SHARE),
+        twists.contains(HISTORY));
   }
 
   static RetryPolicy habits(List<WorkloadVariant> twists) {
@@ -52,6 +57,9 @@ enum WorkloadVariant {
         twists.contains(HOT_READS)
             ? RetryPolicy.STANDARD.reading(HEAVY_READS_PER_TRANSFER)
             : RetryPolicy.STANDARD;
+    if (twists.contains(PATIENT)) {
+      retryPolicy = retryPolicy.resendingAfter(JAVA_CLIENTS_SILENCE);
+    }
     return twists.contains(BURSTS)
         ? retryPolicy.swelling(at -> at - Math.floor(at) < BURST_SHARE ? BURST_FACTOR : LULL_FACTOR)
         : retryPolicy;

@@ -114,7 +114,7 @@ final class Refresh {
       if (fresh.isEmpty()) {
         return false;
       }
-      Files.copy(fresh.get(), file, REPLACE_EXISTING);
+      TraceFile.replace(file, TraceFile.read(fresh.get()).withoutEffects());
       done.add(followed ? "followed the trace through the new code" : "searched for a new trace");
     }
     Replay withoutBug = ReplayCommand.checkOf(trace).replayStored(file);

@@ -2,12 +2,12 @@ package dev.piecewise.cli.conform;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.piecewise.cli.bench.BenchCommand;
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.admin.Durations;
 import dev.piecewise.store.admin.Exit;
 import dev.piecewise.store.admin.LocalCluster;
 import dev.piecewise.store.admin.ScratchCluster;
 import dev.piecewise.store.admin.ShapeOptions;
-import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -74,7 +74,9 @@ public final class BenchRecordingCommand implements Callable<Integer> {
 
     /** The recording also holds the opening and the audit, for which the check gets no credit. */
     double secondsOfLoad() {
-      return bench.at("/audit/committed").asDouble() / bench.at("/committed_per_second").asDouble();
+      return bench.at("/audit/committed").asDouble()
+          * bench.at("/figures/seconds").asDouble()
+          / bench.at("/figures/committed").asDouble();
     }
 
     boolean passed() {

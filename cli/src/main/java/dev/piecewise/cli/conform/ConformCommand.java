@@ -1,9 +1,9 @@
 package dev.piecewise.cli.conform;
 
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.admin.ClusterFolder;
 import dev.piecewise.store.admin.Exit;
 import dev.piecewise.store.admin.Folders;
-import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

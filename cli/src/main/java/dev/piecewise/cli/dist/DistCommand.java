@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.store.admin.Exit;
-import dev.piecewise.store.server.version.Release;
+import dev.piecewise.store.identity.version.Release;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,8 +22,8 @@ import picocli.CommandLine.Spec;
     name = "dist",
     description = {
       "Builds piecewise-VERSION.tar.gz, which needs only a Java runtime.",
-      "It has bin/piecewise with the node and the operator's subcommands, a systemd unit, the"
-          + " documents, and the list of libraries and their licences."
+      "It has bin/piecewise with the node, the witness and the operator's subcommands, systemd"
+          + " units, the documents, and the list of libraries and their licences."
     })
 public final class DistCommand implements Callable<Integer> {
   private static final String NAME = "piecewise-" + Release.NAME;
@@ -35,7 +35,9 @@ public final class DistCommand implements Callable<Integer> {
           Map.entry("lib", "store/admin/target/node"),
           Map.entry("lib/native", "store/admin/target/native"),
           Map.entry("lib/node.options", "store/admin/src/main/resources/node.options"),
+          Map.entry("lib/witness.options", "store/admin/src/main/resources/witness.options"),
           Map.entry("docs", "docs"),
+          Map.entry("README.md", "README.md"),
           Map.entry("CHANGELOG.md", "CHANGELOG.md"));
 
   @Spec private CommandSpec spec;
@@ -63,6 +65,7 @@ public final class DistCommand implements Callable<Integer> {
       Files.writeString(
           staging.resolve(NAME).resolve("DEPENDENCIES.md"),
           Dependencies.asMarkdown(root.resolve("store/admin/target/dependencies.txt")));
+      ArchivePages.dropDeadLinks(staging.resolve(NAME));
       Path archive = pack(staging);
       Path target = to.resolve(archive.getFileName());
       Files.move(archive, target, StandardCopyOption.ATOMIC_MOVE);

@@ -63,6 +63,11 @@ public final class Codec {
     return new Encoder(anyValue);
   }
 
+  /** A buffer for the use of one thread at a time. */
+  public EnvelopeBuffer newEnvelopeBuffer() {
+    return new EnvelopeBuffer(anyValue);
+  }
+
   public byte[] encode(Object value) {
     return newEncoder().encodeToArray(value);
   }

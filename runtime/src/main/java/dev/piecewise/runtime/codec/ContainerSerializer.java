@@ -25,7 +25,10 @@ record ContainerSerializer(Kind kind, TypeSerializer first, TypeSerializer secon
     implements TypeSerializer {
 
   /** That of the only field of {@link PackedChanges}. */
-  private static final int PACKED_TAG = Tags.of(FIRST_FIELD + 2, Tags.LENGTH_DELIMITED);
+  private static final int PACKED_TAG = Tags.of(FIRST_FIELD + 3, Tags.LENGTH_DELIMITED);
+
+  /** The same in logs from before version 3, where every change has a long header. */
+  private static final int OLD_PACKED_TAG = Tags.of(FIRST_FIELD + 2, Tags.LENGTH_DELIMITED);
 
   /** A declared type gets the first of these that it can hold. */
   enum Kind {
@@ -109,8 +112,9 @@ record ContainerSerializer(Kind kind, TypeSerializer first, TypeSerializer secon
   public Object read(WireInput in) {
     if (Tags.isEnd(in.nextTag())) {
       return empty();
-    } else if (in.tag() == PACKED_TAG && holdsChanges()) {
-      byte[] bytes = in.delimited();
+    } else if ((in.tag() == PACKED_TAG || in.tag() == OLD_PACKED_TAG) && holdsChanges()) {
+      byte[] bytes =
+          in.tag() == PACKED_TAG ? in.delimited() : PackedChanges.upgraded(in.delimited());
       in.expectEnd();
       return PackedChanges.read(((PolymorphicSerializer) first).catalog().anyValue(), bytes);
     }

@@ -2,6 +2,7 @@ package dev.piecewise.runtime.codec;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
+import java.io.ByteArrayOutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -14,11 +15,20 @@ import java.util.List;
  * A list of changes that is encoded once, and from then on sent, logged and applied as bytes. It is
  * decoded only if someone looks inside.
  *
- * <p>Each change is two lengths and two strings: a key and its value, which is empty for a
- * deletion; or the ends of a range, with the second length complemented.
+ * <p>Each change is a header with two lengths, and two strings: a key and its value, which is empty
+ * for a deletion; or the ends of a range, with the second length complemented.
+ *
+ * <pre>
+ * short header: first(1) second(2)
+ * long header:  0xff first(4) second(4)
+ * </pre>
  */
 public final class PackedChanges extends AbstractList<Disk.Change> {
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int SHORT_HEADER_BYTES = 3;
+  private static final int LONG_HEADER_BYTES = 1 + 2 * Integer.BYTES;
+  private static final int LONG_MARK = 0xff;
+  private static final VarHandle SHORT =
+      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
@@ -46,7 +56,7 @@ public final class PackedChanges extends AbstractList<Disk.Change> {
   public static PackedChanges of(List<? extends Disk.Change> changes, Encoder encoder) {
     WireOutput out = encoder.begin();
     for (Disk.Change change : changes) {
-      int header = out.reserve(HEADER_BYTES);
+      int header = out.reserve(SHORT_HEADER_BYTES);
       switch (change) {
         case Disk.Put(Bytes key, Object value) -> {
           out.raw(key.unwrap());
@@ -69,29 +79,106 @@ public final class PackedChanges extends AbstractList<Disk.Change> {
     return new PackedChanges(encoder.anyValue(), bytes, changes.size());
   }
 
+  /** Packs puts whose values are encoded already. It has the encoder to itself meanwhile. */
+  public static final class Builder {
+    private final Encoder encoder;
+    private final WireOutput out;
+    private int size;
+
+    public Builder(Encoder encoder) {
+      this.encoder = encoder;
+      out = encoder.begin();
+    }
+
+    /** Takes the first bytes of each array. */
+    public void put(byte[] key, int keyLength, byte[] value, int valueLength) {
+      int header = out.reserve(SHORT_HEADER_BYTES + keyLength + valueLength);
+      System.arraycopy(key, 0, out.array(), header + SHORT_HEADER_BYTES, keyLength);
+      System.arraycopy(value, 0, out.array(), header + SHORT_HEADER_BYTES + keyLength, valueLength);
+      setHeader(out, header, keyLength, valueLength);
+      size++;
+    }
+
+    public int bytes() {
+      return out.length();
+    }
+
+    public PackedChanges build() {
+      return new PackedChanges(encoder.anyValue(), Arrays.copyOf(out.array(), out.length()), size);
+    }
+  }
+
+  /** The change ends the output, and has room for a short header. */
   private static void setHeader(WireOutput out, int at, int first, int second) {
-    INT.set(out.array(), at, first);
-    INT.set(out.array(), at + Integer.BYTES, second);
+    if (first < LONG_MARK && second == (short) second) {
+      out.array()[at] = (byte) first;
+      SHORT.set(out.array(), at + 1, (short) second);
+    } else {
+      int stringsAt = at + SHORT_HEADER_BYTES;
+      int end = out.reserve(LONG_HEADER_BYTES - SHORT_HEADER_BYTES);
+      byte[] array = out.array();
+      System.arraycopy(array, stringsAt, array, at + LONG_HEADER_BYTES, end - stringsAt);
+      array[at] = (byte) LONG_MARK;
+      INT.set(array, at + 1, first);
+      INT.set(array, at + 1 + Integer.BYTES, second);
+    }
+  }
+
+  private static boolean isLong(byte[] bytes, int at) {
+    return bytes[at] == (byte) LONG_MARK;
+  }
+
+  private static int headerBytesAt(byte[] bytes, int at) {
+    return isLong(bytes, at) ? LONG_HEADER_BYTES : SHORT_HEADER_BYTES;
+  }
+
+  private static int firstAt(byte[] bytes, int at) {
+    return isLong(bytes, at) ? (int) INT.get(bytes, at + 1) : bytes[at] & 0xff;
+  }
+
+  private static int secondAt(byte[] bytes, int at) {
+    return isLong(bytes, at)
+        ? (int) INT.get(bytes, at + 1 + Integer.BYTES)
+        : (short) SHORT.get(bytes, at + 1);
   }
 
   /** Vets the lengths, but not the values. */
   static PackedChanges read(TypeSerializer anyValue, byte[] bytes) {
     int size = 0;
-    int at = 0;
-    for (; bytes.length - at >= HEADER_BYTES; size++) {
-      int first = (int) INT.get(bytes, at);
-      int second = (int) INT.get(bytes, at + Integer.BYTES);
-      at += HEADER_BYTES;
-      long length = (long) first + Math.max(second, ~second);
-      if (first < 0 || length > bytes.length - at) {
-        throw new MalformedValue("a packed change is longer than its list");
-      }
-      at += (int) length;
-    }
-    if (at < bytes.length) {
-      throw new MalformedValue("a packed list ends within a change");
+    for (int at = 0; at < bytes.length; size++) {
+      int stringsAt = endOfHeader(bytes, at, headerBytesAt(bytes, at));
+      at = endOfChange(bytes, stringsAt, firstAt(bytes, at), secondAt(bytes, at));
     }
     return new PackedChanges(anyValue, bytes, size);
+  }
+
+  /** Gives its mark to each header of a list that has only long ones, without marks. */
+  static byte[] upgraded(byte[] old) {
+    var marked = new ByteArrayOutputStream(old.length);
+    for (int at = 0; at < old.length; ) {
+      int stringsAt = endOfHeader(old, at, LONG_HEADER_BYTES - 1);
+      int second = (int) INT.get(old, at + Integer.BYTES);
+      int end = endOfChange(old, stringsAt, (int) INT.get(old, at), second);
+      marked.write(LONG_MARK);
+      marked.write(old, at, end - at);
+      at = end;
+    }
+    return marked.toByteArray();
+  }
+
+  private static int endOfHeader(byte[] bytes, int at, int headerBytes) {
+    if (headerBytes > bytes.length - at) {
+      throw new MalformedValue("a packed list ends within a change");
+    }
+    return at + headerBytes;
+  }
+
+  private static int endOfChange(byte[] bytes, int stringsAt, int first, int second) {
+    long length = (long) first + Math.max(second, ~second);
+    if (first < 0 || length > bytes.length - stringsAt) {
+      throw new MalformedValue("a packed change is longer than its list");
+    }
+    return stringsAt + (int) length;
   }
 
   /** The array itself, which nobody may change. Several in a row can be visited as one. */
@@ -106,9 +193,9 @@ public final class PackedChanges extends AbstractList<Disk.Change> {
   /** Visits the changes whose {@link #bytes} fill an array up to {@code end}. */
   public static void visit(byte[] bytes, int end, Visitor visitor) {
     for (int at = 0; at < end; ) {
-      int first = (int) INT.get(bytes, at);
-      int second = (int) INT.get(bytes, at + Integer.BYTES);
-      at += HEADER_BYTES;
+      int first = firstAt(bytes, at);
+      int second = secondAt(bytes, at);
+      at += headerBytesAt(bytes, at);
       if (second >= 0) {
         visitor.row(bytes, at, first, second);
       } else {

@@ -10,11 +10,20 @@ record PolymorphicSerializer(TypeRegistry catalog, Class<?> bound) implements Ty
 
   @Override
   public void write(WireOutput out, Object value) {
+    RecordCode code = catalog.recordCodes().of(value.getClass());
+    if (code == null) {
+      writeByEntry(out, value);
+    } else {
+      out.typeNumber(code.number);
+      code.write(out, value);
+    }
+  }
+
+  private void writeByEntry(WireOutput out, Object value) {
     TypeRegistry.Entry entry = catalog.entryOf(value);
-    out.tag(Tags.of(TYPE_FIELD, Tags.FIXED32));
-    out.fixed32(entry.number());
+    out.typeNumber(entry.number());
     if (entry.shape() instanceof RecordSerializer record) {
-      record.compiled().write(out, value);
+      catalog.recordCodes().remember(record.compiled()).write(out, value);
       return;
     }
     if (entry.wireType() != Tags.START_GROUP) {
@@ -26,12 +35,22 @@ record PolymorphicSerializer(TypeRegistry catalog, Class<?> bound) implements Ty
   @Override
   public Object read(WireInput in) {
     in.expectTag(TYPE_FIELD, Tags.FIXED32);
-    TypeRegistry.Entry entry = catalog.entryNumbered(in.fixed32());
-    if (entry == null || (bound != Object.class && !bound.isAssignableFrom(entry.type()))) {
+    int number = in.fixed32();
+    RecordCode code = catalog.recordCodes().numbered(number);
+    return code != null && admits(code.type) ? code.read(in) : readByEntry(in, number);
+  }
+
+  private boolean admits(Class<?> type) {
+    return bound == Object.class || bound.isAssignableFrom(type);
+  }
+
+  private Object readByEntry(WireInput in, int number) {
+    TypeRegistry.Entry entry = catalog.entryNumbered(number);
+    if (entry == null || !admits(entry.type())) {
       throw new MalformedValue("not a registered kind of " + bound.getName());
     }
     if (entry.shape() instanceof RecordSerializer record) {
-      return record.compiled().read(in);
+      return catalog.recordCodes().remember(record.compiled()).read(in);
     } else if (entry.wireType() == Tags.START_GROUP) {
       return entry.shape().read(in);
     }

@@ -3,6 +3,7 @@ package dev.piecewise.runtime.codec;
 import static java.lang.classfile.ClassFile.ACC_FINAL;
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
 import static java.lang.classfile.ClassFile.ACC_STATIC;
+import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_List;
 import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_Object;
@@ -13,6 +14,7 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.codec.RecordSerializer.Component;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
@@ -44,7 +46,9 @@ final class RecordCompiler {
   private static final ClassDesc CODE = describe(ValueCode.class);
   private static final ClassDesc BASE = describe(RecordCode.class);
   private static final ClassDesc ELEMENTS = describe(ListElements.class);
+  private static final ClassDesc BYTES = describe(Bytes.class);
   private static final ClassDesc OPTIONAL = describe(Optional.class);
+  private static final MethodTypeDesc INIT = MethodTypeDesc.of(CD_void, CD_Class, CD_int);
   private static final MethodTypeDesc WRITE = MethodTypeDesc.of(CD_void, OUTPUT, CD_Object);
   private static final MethodTypeDesc READ = MethodTypeDesc.of(CD_Object, INPUT);
 
@@ -76,7 +80,7 @@ final class RecordCompiler {
     generated = ClassDesc.of(CODE.packageName(), type.getSimpleName() + "$Code");
   }
 
-  RecordCode compile() {
+  RecordCode compile(int number) {
     byte[] bytes = ClassFile.of().build(generated, this::define);
     List<Object> values = constants.stream().map(Constant::value).toList();
     try {
@@ -84,8 +88,8 @@ final class RecordCompiler {
           .defineHiddenClassWithClassData(bytes, values, true)
           .lookupClass()
           .asSubclass(RecordCode.class)
-          .getDeclaredConstructor()
-          .newInstance();
+          .getDeclaredConstructor(Class.class, int.class)
+          .newInstance(type, number);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot generate the code for " + type, e);
     }
@@ -95,9 +99,9 @@ final class RecordCompiler {
     builder.withFlags(ACC_FINAL).withSuperclass(BASE);
     builder.withMethodBody(
         INIT_NAME,
-        MTD_void,
+        INIT,
         ACC_PUBLIC,
-        code -> code.aload(0).invokespecial(BASE, INIT_NAME, MTD_void).return_());
+        code -> code.aload(0).aload(1).iload(2).invokespecial(BASE, INIT_NAME, INIT).return_());
     builder.withMethodBody("write", WRITE, ACC_PUBLIC, this::write);
     builder.withMethodBody("read", READ, ACC_PUBLIC, this::read);
     constants.forEach(it -> builder.withField(it.name(), it.type(), ACC_STATIC | ACC_FINAL));
@@ -195,7 +199,11 @@ final class RecordCompiler {
   }
 
   private void writeWith(CodeBuilder code, TypeSerializer shape, int value) {
-    load(code, CODE, shape.code()).aload(WIRE).aload(value).invokeinterface(CODE, "write", WRITE);
+    if (shape == ScalarSerializer.BYTES) {
+      call(code.aload(WIRE).aload(value).checkcast(BYTES), OUTPUT, "bytes", CD_void, BYTES);
+    } else {
+      load(code, CODE, shape.code()).aload(WIRE).aload(value).invokeinterface(CODE, "write", WRITE);
+    }
   }
 
   private static void writeTag(CodeBuilder code, int tag) {
@@ -258,7 +266,11 @@ final class RecordCompiler {
   }
 
   private void readWith(CodeBuilder code, TypeSerializer shape) {
-    load(code, CODE, shape.code()).aload(WIRE).invokeinterface(CODE, "read", READ);
+    if (shape == ScalarSerializer.BYTES) {
+      call(code.aload(WIRE), INPUT, "bytes", BYTES);
+    } else {
+      load(code, CODE, shape.code()).aload(WIRE).invokeinterface(CODE, "read", READ);
+    }
   }
 
   private void readElements(CodeBuilder code, TypeSerializer shape, Class<?> container) {

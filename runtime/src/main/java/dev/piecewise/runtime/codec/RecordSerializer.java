@@ -71,7 +71,7 @@ final class RecordSerializer implements TypeSerializer {
   private RecordCode generate() {
     compiling.get().add(this);
     try {
-      RecordCode made = new RecordCompiler(type, components).compile();
+      RecordCode made = new RecordCompiler(type, components).compile(number);
       generated = made;
       return made;
     } finally {

@@ -1,7 +1,5 @@
 package dev.piecewise.runtime.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import io.netty.util.collection.IntObjectHashMap;
@@ -12,6 +10,9 @@ final class RefSerializer implements TypeSerializer {
   private static final int FACE_FIELD = FIRST_FIELD;
   private static final int NODE_FIELD = FIRST_FIELD + 1;
   private static final int NAME_FIELD = FIRST_FIELD + 2;
+
+  /** Most names are the numbers of shards. Each is made once, with its hash. */
+  private static final String[] numberNames = new String[10_000];
 
   private final IntObjectMap<Interface<?>> faces = new IntObjectHashMap<>();
 
@@ -44,7 +45,7 @@ final class RefSerializer implements TypeSerializer {
     out.tag(Tags.of(NODE_FIELD, Tags.VARINT));
     out.signed(ref.node());
     out.tag(Tags.of(NAME_FIELD, Tags.LENGTH_DELIMITED));
-    out.delimited(ref.name().getBytes(UTF_8));
+    out.string(ref.name());
   }
 
   @Override
@@ -57,8 +58,21 @@ final class RefSerializer implements TypeSerializer {
     in.expectTag(NODE_FIELD, Tags.VARINT);
     int node = (int) in.signed();
     in.expectTag(NAME_FIELD, Tags.LENGTH_DELIMITED);
-    String name = in.string();
+    String name = readName(in);
     in.expectEnd();
     return face.at(node, name);
+  }
+
+  private static String readName(WireInput in) {
+    int number = in.decimal();
+    if (number < 0) {
+      return in.string();
+    }
+    String name = numberNames[number];
+    if (name == null) {
+      name = Integer.toString(number).intern();
+      numberNames[number] = name;
+    }
+    return name;
   }
 }

@@ -1,7 +1,5 @@
 package dev.piecewise.runtime.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.piecewise.machine.Bytes;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -43,13 +41,13 @@ enum ScalarSerializer implements TypeSerializer {
   STRING(
       String.class,
       Tags.LENGTH_DELIMITED,
-      (out, value) -> out.delimited(((String) value).getBytes(UTF_8)),
+      (out, value) -> out.string((String) value),
       in -> in.string()),
   BYTES(
       Bytes.class,
       Tags.LENGTH_DELIMITED,
-      (out, value) -> out.delimited(((Bytes) value).unwrap()),
-      in -> Bytes.wrap(in.delimited()));
+      (out, value) -> out.bytes((Bytes) value),
+      in -> in.bytes());
 
   /** A record, since the JIT compiler takes the fields of a constant record for constants. */
   private record Code(BiConsumer<WireOutput, Object> writer, Function<WireInput, Object> reader)

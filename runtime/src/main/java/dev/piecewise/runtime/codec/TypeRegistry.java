@@ -34,6 +34,7 @@ final class TypeRegistry {
   private final Set<Class<?>> expanded = new HashSet<>();
   private final SortedSet<String> facts = new TreeSet<>();
   private final TypeSerializer anyValue = new PolymorphicSerializer(this, Object.class);
+  private final RecordCodeCache recordCodes = new RecordCodeCache();
   private final TypeNumbers numbers;
 
   TypeRegistry(
@@ -96,6 +97,10 @@ final class TypeRegistry {
   /** The shape of a component of type Object. */
   TypeSerializer anyValue() {
     return anyValue;
+  }
+
+  RecordCodeCache recordCodes() {
+    return recordCodes;
   }
 
   Entry entryFor(Class<?> type) {

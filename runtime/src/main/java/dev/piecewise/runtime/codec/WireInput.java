@@ -2,6 +2,7 @@ package dev.piecewise.runtime.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piecewise.machine.Bytes;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -148,9 +149,35 @@ final class WireInput {
     return Arrays.copyOfRange(array, at, position);
   }
 
+  Bytes bytes() {
+    return Bytes.wrap(delimited());
+  }
+
   String string() {
     int at = take(varint());
     return new String(array, at, position - at, UTF_8);
+  }
+
+  /**
+   * Reads a string if it is a number below 10,000 as {@link Integer#toString} writes it. Otherwise
+   * it reads nothing, and returns -1.
+   */
+  int decimal() {
+    int digits = position < end ? array[position] : 0;
+    int at = position + 1;
+    if (digits < 1 || digits > 4 || digits > end - at || (digits > 1 && array[at] == '0')) {
+      return -1;
+    }
+    int number = 0;
+    for (int last = at + digits; at < last; at++) {
+      int digit = array[at] - '0';
+      if (digit < 0 || digit > 9) {
+        return -1;
+      }
+      number = 10 * number + digit;
+    }
+    position = at;
+    return number;
   }
 
   /** Passes over the value of the last tag. */

@@ -1,5 +1,8 @@
 package dev.piecewise.runtime.codec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piecewise.machine.Bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -20,6 +23,9 @@ final class WireOutput {
   private byte[] array;
   private int length;
 
+  /** Where the value begins that {@link Encoder#MAX_BYTES} limits. */
+  private int valueAt;
+
   WireOutput(int capacity) {
     array = new byte[capacity];
   }
@@ -34,6 +40,17 @@ final class WireOutput {
 
   void clear() {
     length = 0;
+    valueAt = 0;
+  }
+
+  void truncate(int shorter) {
+    length = shorter;
+  }
+
+  /** Says that what follows is a value by itself, and returns where it begins. */
+  int beginValue() {
+    valueAt = length;
+    return length;
   }
 
   /** Leaves room for so many bytes, and returns where. It may replace the array. */
@@ -113,8 +130,46 @@ final class WireOutput {
   }
 
   void delimited(byte[] bytes) {
-    varint(bytes.length);
-    raw(bytes);
+    if (bytes.length < 0x80) {
+      int at = reserve(1 + bytes.length);
+      array[at] = (byte) bytes.length;
+      System.arraycopy(bytes, 0, array, at + 1, bytes.length);
+    } else {
+      varint(bytes.length);
+      raw(bytes);
+    }
+  }
+
+  void bytes(Bytes value) {
+    delimited(value.unwrap());
+  }
+
+  /** The field that says which type a value has. */
+  void typeNumber(int number) {
+    int at = reserve(1 + Integer.BYTES);
+    array[at] = (byte) Tags.of(TypeSerializer.TYPE_FIELD, Tags.FIXED32);
+    INT.set(array, at + 1, number);
+  }
+
+  /** Names are short and in ASCII, and then need no array of their own. */
+  void string(String text) {
+    int count = text.length();
+    if (count < 0x80) {
+      int at = reserve(1 + count);
+      byte[] bytes = array;
+      int highest = 0;
+      bytes[at] = (byte) count;
+      for (int i = 0; i < count; i++) {
+        char next = text.charAt(i);
+        highest |= next;
+        bytes[at + 1 + i] = (byte) next;
+      }
+      if (highest < 0x80) {
+        return;
+      }
+      length = at;
+    }
+    delimited(text.getBytes(UTF_8));
   }
 
   void raw(byte[] bytes) {
@@ -129,9 +184,10 @@ final class WireOutput {
   }
 
   private void grow(long needed) {
-    if (needed > Encoder.MAX_BYTES) {
+    int most = valueAt + Encoder.MAX_BYTES;
+    if (needed > most) {
       throw new IllegalArgumentException("a value is too large to encode");
     }
-    array = Arrays.copyOf(array, Math.clamp(needed + needed / 2, 0, Encoder.MAX_BYTES));
+    array = Arrays.copyOf(array, Math.clamp(needed + needed / 2, 0, most));
   }
 }

@@ -3,9 +3,9 @@ package dev.piecewise.runtime.disk;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.codec.PackedChanges;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
@@ -17,14 +17,16 @@ import org.rocksdb.RocksIterator;
 /**
  * Holds small rows of a column family, which RocksDB takes thirty times as long to find. Most rows
  * of a long tail are read only once in a long while, so it does not wait for each to be missed. It
- * is made, and filled by a scan, once reads have cost a good part of what that scan will. If most
- * of the family would not fit, it only grows with the rows that are read.
+ * is made, and filled by a scan, when reads are expected and the node is idle, or else once they
+ * have cost a part of what that scan will. If most of the family would not fit, it only grows with
+ * the rows that are read.
  *
  * <p>Each row that it holds has the value that the family has, or is in the table being spilled.
  */
 final class FamilyCache {
   private static final int LEAST_READS = 1_024;
-  private static final int ROWS_SCANNED_PER_READ = 128;
+  private static final int LEAST_ROWS_FOR_EARLY_FILL = 16_384;
+  private static final int ROWS_SCANNED_PER_READ = 512;
 
   /** The room that it makes without a scan. It is ample, since growing empties the cache. */
   private static final int ROWS_PER_READ = 4;
@@ -59,6 +61,8 @@ final class FamilyCache {
 
   private volatile boolean isRequested;
   private volatile boolean wasRead;
+  private volatile boolean expectsReads;
+  private final AtomicInteger earlyFills = new AtomicInteger();
 
   // Guarded by the readers' caller.
   private long reads;
@@ -79,6 +83,24 @@ final class FamilyCache {
     this.scanner = scanner;
     this.budget = budget;
     this.spilling = spilling;
+  }
+
+  /** The family is null if there is none yet. */
+  void expectReads(boolean expected, ColumnFamilyHandle family) {
+    expectsReads = expected;
+    if (expected && family != null && buckets == null && budget.mayScan()) {
+      earlyFills.incrementAndGet();
+      scanner.run(
+          () -> {
+            fillIfIdle(family);
+            earlyFills.decrementAndGet();
+          });
+    }
+  }
+
+  /** False while it may be filled ahead of its reads. */
+  boolean isWarm() {
+    return earlyFills.get() == 0;
   }
 
   /** Null if only the family can tell. */
@@ -104,7 +126,7 @@ final class FamilyCache {
     }
     if (lock.tryLock()) {
       try {
-        add(key.unwrap(), value, true);
+        add(key.unwrap(), value);
       } finally {
         lock.unlock();
       }
@@ -114,21 +136,21 @@ final class FamilyCache {
     if (readsNow % LEAST_READS == 0 && !isRequested) {
       isRequested = true;
       double roomForRow = bytesRead / LOAD / readsNow;
-      scanner.run(() -> growIfWorthwhile(family, readsNow, roomForRow));
+      scanner.runFirst(() -> growIfWorthwhile(family, readsNow, roomForRow));
     }
   }
 
-  private void add(byte[] key, byte[] value, boolean mayEvict) {
+  private void add(byte[] key, byte[] value) {
     if (buckets != null) {
       prefixes.set(prefixOf(key, 0, key.length));
-      buckets.add(key, value, mayEvict);
+      buckets.add(key, value);
     }
   }
 
   /** Takes a table that is being spilled. A follower's cache is dropped instead. */
   void update(WriteBuffer changes) {
     spills++;
-    if (wasRead) {
+    if (wasRead || expectsReads) {
       wasRead = false;
       lastReadNanos = System.nanoTime();
     } else if (System.nanoTime() - lastReadNanos > KEPT_UNREAD.toNanos()) {
@@ -192,6 +214,12 @@ final class FamilyCache {
     return true;
   }
 
+  /** The family is about to get a file. The monitor of spilling is held until it has. */
+  void onIngesting() {
+    spills++;
+    drop();
+  }
+
   /** Frees its memory. */
   void drop() {
     replace(null);
@@ -213,11 +241,28 @@ final class FamilyCache {
     }
   }
 
+  private void fillIfIdle(ColumnFamilyHandle family) throws RocksDBException {
+    if (expectsReads && buckets == null && scanner.restIfDue() && scanner.areTablesIdle()) {
+      FamilyScanner.Size size = scanner.sizeOf(family);
+      // RocksDB counts eight bytes of its own in each key, which is more than a bucket needs.
+      long bytes = (long) (size.bytes() / LOAD);
+      if (size.entries() >= LEAST_ROWS_FOR_EARLY_FILL
+          && size.bytes() <= size.entries() * RowBuckets.MOST_ROW_BYTES
+          && bytes <= 2 * allowedBytes()) {
+        grow(family, Math.min(bytes, allowedBytes()), true);
+      }
+    }
+  }
+
+  private long allowedBytes() {
+    return Math.min(budget.share().getAsLong(), budget.freeBytes().get());
+  }
+
   private void growIfWorthwhile(ColumnFamilyHandle family, long readsNow, double roomForRow)
       throws RocksDBException {
     RowBuckets present = buckets;
     long held = present == null ? 0 : present.bytes();
-    long allowed = Math.min(budget.share().getAsLong(), budget.freeBytes().get());
+    long allowed = allowedBytes();
     long keys = Math.max(LEAST_READS, scanner.estimateKeys(family));
     boolean scans = budget.mayScan() && 2 * allowed >= keys * roomForRow;
     long rows = scans ? keys : Math.min(keys, ROWS_PER_READ * readsNow);
@@ -225,44 +270,57 @@ final class FamilyCache {
     if (bytes > 2 * held
         && (readsNow - readsAtLastFill) * ROWS_SCANNED_PER_READ >= bytes / roomForRow) {
       readsAtLastFill = readsNow;
-      var grown = new RowBuckets(bytes, scanner::restIfDue);
-      budget.freeBytes().addAndGet(-grown.bytes());
-      replace(grown);
-      byte[] next = scans ? new byte[0] : null;
-      for (long left = bytes;
-          left > 0 && next != null && scanner.restIfDue();
-          left -= CHUNK_BYTES) {
-        next = fillFrom(family, next);
-      }
+      grow(family, bytes, scans);
     }
     isRequested = false;
   }
 
-  /** Adds a chunk, unless a spill may have changed it. Returns the next key, or null. */
-  private byte[] fillFrom(ColumnFamilyHandle family, byte[] from) throws RocksDBException {
+  /** Replaces the buckets, and may fill them from as many bytes of the family's first rows. */
+  private void grow(ColumnFamilyHandle family, long bytes, boolean scans) throws RocksDBException {
+    var grown = new RowBuckets(bytes, scanner::restIfDue);
+    budget.freeBytes().addAndGet(-grown.bytes());
+    replace(grown);
+    var batch = new RowBuckets.Batch();
+    byte[] next = scans ? new byte[0] : null;
+    while (next != null && batch.seenBytes() < bytes && scanner.restIfDue()) {
+      next = fillFrom(family, next, batch);
+    }
+  }
+
+  /** Adds a chunk, until a spill may have changed its rows. Returns the next key, or null. */
+  private byte[] fillFrom(ColumnFamilyHandle family, byte[] from, RowBuckets.Batch batch)
+      throws RocksDBException {
     long spillsBefore;
     synchronized (spilling) {
       spillsBefore = spills;
     }
-    var keys = new ArrayList<byte[]>();
-    var values = new ArrayList<byte[]>();
+    long endBytes = batch.seenBytes() + CHUNK_BYTES;
     try (var options = new ReadOptions();
         RocksIterator rows = scanner.newIterator(family, options)) {
-      int bytes = 0;
-      for (rows.seek(from); bytes < CHUNK_BYTES && rows.isValid(); rows.next()) {
-        keys.add(rows.key());
-        values.add(rows.value());
-        bytes += keys.getLast().length + values.getLast().length;
+      rows.seek(from);
+      while (batch.seenBytes() < endBytes && rows.isValid()) {
+        batch.clear();
+        for (int count = 0; count < RowBuckets.Batch.ROWS && rows.isValid(); count++) {
+          batch.take(rows);
+          rows.next();
+        }
+        synchronized (spilling) {
+          if (spills != spillsBefore) {
+            break;
+          }
+          locked(() -> addAll(batch));
+        }
       }
       // Damage ends an iteration just as the last row does.
       rows.status();
-      synchronized (spilling) {
-        for (int i = 0; spills == spillsBefore && i < keys.size(); i++) {
-          int row = i;
-          locked(() -> add(keys.get(row), values.get(row), false));
-        }
-      }
       return rows.isValid() ? rows.key() : null;
+    }
+  }
+
+  private void addAll(RowBuckets.Batch batch) {
+    if (buckets != null) {
+      prefixes.or(batch.prefixes());
+      buckets.addAll(batch);
     }
   }
 

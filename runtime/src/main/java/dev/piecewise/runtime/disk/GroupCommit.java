@@ -17,6 +17,10 @@ import java.util.function.LongConsumer;
  * <p>A busy log also leaves time between its syncs. A sync costs the processor and the device much
  * the same whatever it carries, and logs that sync as often as they can make each other's syncs
  * slow.
+ *
+ * <p>An idle log on a slow disk waits a moment before it syncs. The leaders of one transaction's
+ * shards all begin at once, and each one's entry would just miss the sync of the others. See
+ * journal/one-sync-for-two-leaders.md.
  */
 final class GroupCommit {
   private static final int BUFFER_BYTES = 2 << 20;
@@ -36,6 +40,12 @@ final class GroupCommit {
   private static final long SPACING_NANOS_PER_WRITE = 100_000;
 
   private static final long LONGEST_SPACING_NANOS = 2_000_000;
+
+  /** The moment for which an idle log waits: this share of its last sync, within these bounds. */
+  private static final int GATHERINGS_IN_A_SYNC = 4;
+
+  private static final long SHORTEST_GATHERING_NANOS = 250_000;
+  private static final long LONGEST_GATHERING_NANOS = 1_000_000;
 
   /** Where some bytes were put. */
   record Place(LogBlock block, int offset) {}
@@ -58,11 +68,13 @@ final class GroupCommit {
   private boolean recordsEnd;
   private boolean closing;
   private volatile boolean congested;
+  private volatile LongConsumer onBlockSynced = _ -> {};
 
   // The writing thread's own.
   private byte[] spareBuffer = new byte[BUFFER_BYTES];
   private long oldestWritten = -1;
   private boolean vouched = true;
+  private long syncNanos;
 
   GroupCommit(
       SegmentFiles segmentFiles, Duration syncDelay, LongConsumer onSync, Runnable onNewSegment) {
@@ -110,6 +122,10 @@ final class GroupCommit {
     change(() -> closing = true);
   }
 
+  void onBlockSynced(LongConsumer listener) {
+    onBlockSynced = listener;
+  }
+
   boolean isCongested() {
     return congested;
   }
@@ -120,7 +136,8 @@ final class GroupCommit {
       boolean hasWrites = batch.block().payloadBytes() > 0;
       if (hasWrites || batch.waiters().isEmpty() || batch.oldestNeeded() != oldestWritten) {
         write(batch);
-        onSync.accept(System.nanoTime() - startNanos);
+        syncNanos = System.nanoTime() - startNanos;
+        onSync.accept(syncNanos);
         vouched = !hasWrites;
       }
       if (batch.recordsEnd()) {
@@ -139,10 +156,12 @@ final class GroupCommit {
 
   private void write(Batch batch) throws IOException, InterruptedException {
     Segment segment = segmentFiles.newest();
+    long stamp = segment.stampAt(segment.end());
     byte[] buffer = batch.block().writeTo(segment, batch.oldestNeeded());
     spareBuffer = buffer.length == BUFFER_BYTES ? buffer : new byte[BUFFER_BYTES];
     oldestWritten = batch.oldestNeeded();
     segment.force();
+    onBlockSynced.accept(stamp);
     if (syncDelay.isPositive()) {
       Thread.sleep(syncDelay);
     }
@@ -152,12 +171,16 @@ final class GroupCommit {
   private Batch next() throws InterruptedException {
     lock.lock();
     try {
+      boolean wasIdle = waiters.isEmpty();
       while (waiters.isEmpty() && open.payloadBytes() < EAGER_BYTES && !closing) {
         if (vouched) {
           wanted.await();
         } else if (!wanted.await(VOUCH_AFTER_MILLIS, TimeUnit.MILLISECONDS)) {
           break;
         }
+      }
+      if (wasIdle && !waiters.isEmpty()) {
+        gather();
       }
       boolean hasWrites = open.payloadBytes() > 0;
       if (closing && vouched && !hasWrites && waiters.isEmpty()) {
@@ -181,6 +204,15 @@ final class GroupCommit {
       return batch;
     } finally {
       lock.unlock();
+    }
+  }
+
+  private void gather() throws InterruptedException {
+    long nanos = Math.min(LONGEST_GATHERING_NANOS, syncNanos / GATHERINGS_IN_A_SYNC);
+    if (nanos >= SHORTEST_GATHERING_NANOS) {
+      while (nanos > 0) {
+        nanos = wanted.awaitNanos(nanos);
+      }
     }
   }
 

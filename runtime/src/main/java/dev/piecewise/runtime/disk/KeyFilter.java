@@ -1,22 +1,48 @@
 package dev.piecewise.runtime.disk;
 
-import dev.piecewise.machine.Bytes;
-import dev.piecewise.runtime.codec.PackedChanges;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * A Bloom filter in which all of a key's bits are in one word, so a question costs one cache miss.
- * When full, it lets about one absent key in 50 pass. Thread-safe.
+ * A Bloom filter of {@link KeyHash}es, in which all of a key's bits are in one word, so a question
+ * costs one cache miss. When full, it lets about one absent key in 50 pass. Thread-safe.
  */
-final class KeyFilter implements PackedChanges.Visitor {
+final class KeyFilter {
   private static final int KEYS_IN_A_WORD = 6;
 
   private final AtomicLongArray words;
   private final AtomicLong added = new AtomicLong();
 
   KeyFilter(long capacity) {
-    words = new AtomicLongArray(Math.toIntExact(bytesFor(capacity) / Long.BYTES));
+    this(new AtomicLongArray(Math.toIntExact(bytesFor(capacity) / Long.BYTES)));
+  }
+
+  private KeyFilter(AtomicLongArray words) {
+    this.words = words;
+  }
+
+  void writeTo(DataOutput out) throws IOException {
+    out.writeInt(words.length());
+    out.writeLong(added.get());
+    for (int i = 0; i < words.length(); i++) {
+      out.writeLong(words.get(i));
+    }
+  }
+
+  static KeyFilter readFrom(DataInput in, long mostBytes) throws IOException {
+    int length = in.readInt();
+    if (length <= 0 || length > mostBytes / Long.BYTES) {
+      throw new IOException("there is no memory for a filter of " + length + " words");
+    }
+    var filter = new KeyFilter(new AtomicLongArray(length));
+    filter.added.set(in.readLong());
+    for (int i = 0; i < length; i++) {
+      filter.words.setPlain(i, in.readLong());
+    }
+    return filter;
   }
 
   static long bytesFor(long capacity) {
@@ -27,33 +53,25 @@ final class KeyFilter implements PackedChanges.Visitor {
     return (long) words.length() * Long.BYTES;
   }
 
-  /** A full filter takes more keys, but lets ever more absent ones pass. */
-  boolean isFull() {
-    return added.get() >= (long) words.length() * KEYS_IN_A_WORD;
+  long capacity() {
+    return (long) words.length() * KEYS_IN_A_WORD;
   }
 
-  boolean mayContain(Bytes key) {
-    long hash = KeyHash.of(key.unwrap(), 0, key.length());
+  /** A full filter takes more keys, but lets ever more absent ones pass. */
+  boolean isFull() {
+    return added.get() >= capacity();
+  }
+
+  boolean mayContain(long hash) {
     return (~words.get(wordOf(hash)) & bitsOf(hash)) == 0;
   }
 
-  void add(byte[] bytes, int keyAt, int keyLength) {
-    long hash = KeyHash.of(bytes, keyAt, keyLength);
-    if ((~words.get(wordOf(hash)) & bitsOf(hash)) != 0) {
+  void add(long hash) {
+    if (!mayContain(hash)) {
       words.getAndAccumulate(wordOf(hash), bitsOf(hash), (a, b) -> a | b);
       added.incrementAndGet();
     }
   }
-
-  @Override
-  public void row(byte[] bytes, int keyAt, int keyLength, int valueLength) {
-    if (valueLength > 0) {
-      add(bytes, keyAt, keyLength);
-    }
-  }
-
-  @Override
-  public void deleteRange(Bytes from, Bytes to) {}
 
   private int wordOf(long hash) {
     return (int) (((hash >>> Integer.SIZE) * words.length()) >>> Integer.SIZE);

@@ -5,17 +5,24 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.security.SecureRandom;
 
-/** Hashes keys for tables in memory, a word at a time. It differs from process to process. */
+/** Hashes keys for tables in memory, a word at a time. */
 final class KeyHash {
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long SEED = new SecureRandom().nextLong();
+
+  /** Unknown to clients, and different in each process. */
+  static final long SEED = new SecureRandom().nextLong();
+
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
   private KeyHash() {}
 
   static long of(byte[] bytes, int from, int length) {
-    long hash = mix(SEED + length);
+    return of(SEED, bytes, from, length);
+  }
+
+  static long of(long seed, byte[] bytes, int from, int length) {
+    long hash = mix(seed + length);
     int end = from + length;
     long last = 0;
     if (length < Long.BYTES) {

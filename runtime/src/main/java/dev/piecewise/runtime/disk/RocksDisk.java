@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -27,6 +28,11 @@ record RocksDisk(RocksRows rows, Consumer<Object> flusher, Consumer<Object> remi
   }
 
   @Override
+  public void expectReads(boolean expected) {
+    rows.expectReads(expected);
+  }
+
+  @Override
   public List<Row> scan(Bytes from, Bytes to, int limit) {
     var found = new ArrayList<Row>();
     if (limit > 0) {
@@ -43,6 +49,25 @@ record RocksDisk(RocksRows rows, Consumer<Object> flusher, Consumer<Object> remi
   @Override
   public boolean tryToScanWhile(Bytes from, Bytes to, Predicate<Row> wantsMore, Object reminder) {
     return rows.scan(from, to, wantsMore, () -> reminders.accept(reminder));
+  }
+
+  @Override
+  public boolean readInBackground(
+      Bytes from, Bytes to, int bytes, Function<Range, Object> reminder) {
+    rows.readInBackground(from, to, bytes, range -> reminders.accept(reminder.apply(range)));
+    return true;
+  }
+
+  @Override
+  public void replace(Range range, Put last) {
+    if (!rows.tryToReplaceInBulk(range, last)) {
+      Disk.super.replace(range, last);
+    }
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    return rows.isBacklogged();
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
+import org.rocksdb.SstFileMetaData;
 
 /**
  * Verifies the files that RocksDB's rows depend on: {@code CURRENT}, the manifest that it names,
@@ -83,7 +84,7 @@ final class RocksFiles {
     }
   }
 
-  static Path pathOf(LiveFileMetaData table) {
+  static Path pathOf(SstFileMetaData table) {
     return Path.of(table.path(), table.fileName());
   }
 

@@ -1,5 +1,7 @@
 package dev.piecewise.runtime.disk;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Properties;
 import java.util.stream.IntStream;
@@ -14,9 +16,9 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.Filter;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
-import org.rocksdb.RateLimiter;
 import org.rocksdb.WriteOptions;
 
 /** How RocksDB is tuned: for point reads of small rows, in memory that does not grow with them. */
@@ -31,17 +33,18 @@ final class RocksOptions implements AutoCloseable {
   private static final int MEMTABLES = 3;
   private static final double MEMTABLE_FILTER_RATIO = 0.002;
   private static final int CACHE_SHARD_BITS = 3;
+  private static final int ANY_BLOCK_SIZE = 0;
 
-  /**
-   * An open file keeps its whole filter and index in memory, 1.5 bytes for each row: at most about
-   * a megabyte, and so a gigabyte in all. Beyond this many, files are opened as they are needed.
-   */
-  private static final int OPEN_FILES = 1_200;
+  /** Beyond its limit, RocksDB opens a file again for each read that needs it. */
+  private static final int LEAST_OPEN_FILES = 1_200;
+
+  /** What a node needs with that many files, and all its clients and peers. */
+  private static final int USUAL_DESCRIPTORS = 14_096;
 
   /** Small runs go on being merged beside a large job. */
   static final int MERGES_AT_ONCE = 2;
 
-  private static final long FILE_BYTES = 12 << 20;
+  static final long FILE_BYTES = 64 << 20;
 
   /** Families that grow alike would all merge at once, if they did so at the same count of runs. */
   private static final int FEWEST_RUNS = 5;
@@ -51,13 +54,10 @@ final class RocksOptions implements AutoCloseable {
   /** A family is merged whole once its newer runs are this large, as a share of its oldest. */
   private static final int MOST_STALE_PERCENT = 100;
 
-  /** Files are written evenly and in small pieces, for the sake of the shared log's syncs. */
-  private static final long WRITTEN_BYTES_PER_SECOND = 64 << 20;
-
-  private static final long PACING_MICROS = 4_000;
-  private static final long BYTES_PER_SYNC = 256 << 10;
+  static final long BYTES_PER_SYNC = 256 << 10;
 
   final DBOptions database;
+  final WritePace pace = new WritePace();
 
   /** No insert hints: in a batch with a range deletion, they make concurrent writers lose rows. */
   final WriteOptions writing = new WriteOptions().setDisableWAL(true);
@@ -69,11 +69,11 @@ final class RocksOptions implements AutoCloseable {
   private final CompactionOptionsUniversal merging =
       new CompactionOptionsUniversal().setMaxSizeAmplificationPercent(MOST_STALE_PERCENT);
   private final Filter bloom = new BloomFilter(BLOOM_BITS_PER_KEY);
-  private final RateLimiter pace = new RateLimiter(WRITTEN_BYTES_PER_SECOND, PACING_MICROS);
   private final List<ColumnFamilyOptions> families;
 
   RocksOptions(RocksStore.Settings settings) {
-    cache = new LRUCache(settings.blockCacheBytes(), CACHE_SHARD_BITS, false, 0);
+    cache =
+        new HyperClockCache(settings.blockCacheBytes(), ANY_BLOCK_SIZE, CACHE_SHARD_BITS, false);
     families =
         IntStream.rangeClosed(FEWEST_RUNS, MOST_RUNS)
             .mapToObj(runs -> family(runs, settings.memtableBytes() / 4))
@@ -82,7 +82,7 @@ final class RocksOptions implements AutoCloseable {
         withFileChecksums()
             .setMaxBgErrorResumeCount(0)
             .setCreateIfMissing(true)
-            .setMaxOpenFiles(OPEN_FILES)
+            .setMaxOpenFiles(openFilesWithin(descriptors()))
             .setDbWriteBufferSize(settings.memtableBytes())
             // The other is a flush.
             .setMaxBackgroundJobs(MERGES_AT_ONCE + 1)
@@ -91,7 +91,7 @@ final class RocksOptions implements AutoCloseable {
             .setAllowConcurrentMemtableWrite(false)
             // Or a read might be the last user of a merged file, and be left to delete it.
             .setAvoidUnnecessaryBlockingIO(true)
-            .setRateLimiter(pace)
+            .setRateLimiter(pace.limiter)
             .setBytesPerSync(BYTES_PER_SYNC)
             .setStatsDumpPeriodSec(0)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
@@ -111,13 +111,14 @@ final class RocksOptions implements AutoCloseable {
   }
 
   private ColumnFamilyOptions family(int runs, long memtableBytes) {
-    // Most reads are of ids that are not there, and ask a filter in every sorted run. Going
-    // through the cache for a piece of each took a fifth of all the tables' time.
+    // Filters and indexes are in pieces, which the cache holds as they are needed.
     var tables =
         new BlockBasedTableConfig()
             .setFormatVersion(FORMAT_VERSION)
             .setBlockCache(cache)
             .setFilterPolicy(bloom)
+            .setPartitionFilters(true)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
     return new ColumnFamilyOptions()
         .setTableFormatConfig(tables)
@@ -134,6 +135,17 @@ final class RocksOptions implements AutoCloseable {
         .setPeriodicCompactionSeconds(0)
         .setTtl(0)
         .setLevel0FileNumCompactionTrigger(runs);
+  }
+
+  /** Tables may take half of the descriptors that nothing else needs. */
+  static int openFilesWithin(long descriptors) {
+    return Math.clamp((descriptors - USUAL_DESCRIPTORS) / 2, LEAST_OPEN_FILES, Integer.MAX_VALUE);
+  }
+
+  private static long descriptors() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? unix.getMaxFileDescriptorCount()
+        : 0;
   }
 
   /** The manifest then has a checksum of each whole file, for {@link RocksFiles} to verify. */

@@ -5,18 +5,21 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Encoder;
 import dev.piecewise.runtime.codec.PackedChanges;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -28,7 +31,8 @@ import org.rocksdb.WriteBatch;
  * One machine's rows in the node's RocksDB, behind {@linkplain WriteBuffer write-back tables}.
  *
  * <p>A table is <em>sealed</em> only between writes, and then <em>spilled</em> as one batch, after
- * the ones before it. So RocksDB always holds a prefix of the writes.
+ * the ones before it. Large ranges go round the tables, as {@linkplain IncomingFile files} that are
+ * ingested in their turn. So RocksDB always holds a prefix of the writes.
  */
 final class RocksRows {
   private static final int MOST_RANGES = 32;
@@ -43,6 +47,9 @@ final class RocksRows {
   /** One that meets so many dead entries in a row does not go on. */
   private static final int MOST_SKIPPED_ROWS = 100_000;
 
+  /** A smaller range is not worth the syncs of a file of its own. */
+  private static final int LEAST_BULK_BYTES = 32 << 10;
+
   private static final Bytes LAST_LETTER = Bytes.wrap(new byte[] {(byte) 0xff});
 
   /** What the rows of all the machines share. {@code share} is the bytes that each may hold. */
@@ -50,11 +57,13 @@ final class RocksRows {
       ColumnFamilies families,
       Codec codec,
       Supplier<Encoder> encoders,
+      Path folder,
       WriteBufferFlusher spiller,
+      RangeTransfers transfers,
       SpaceReclaimer reclaimer,
       RocksReader reader,
       FamilyScanner scanner,
-      AtomicLong filterBytes,
+      FamilyFilter.Shared filters,
       FamilyCache.Budget cacheBudget,
       PagePool pages,
       IntSupplier share) {}
@@ -67,6 +76,19 @@ final class RocksRows {
 
   /** The newest first. Each leaves only once RocksDB has it. */
   private final Deque<WriteBuffer> sealed = new ConcurrentLinkedDeque<>();
+
+  /** How many tables have been sealed, and how many of them RocksDB has. */
+  private long seals;
+
+  private volatile long spills;
+
+  private final TransferOrder transfers;
+
+  /** Null unless the latest writes are ranges that are gathered in a file. */
+  private BulkLoad load;
+
+  /** The loads that have been ended, and of which RocksDB may still lack a file. */
+  private final AtomicInteger ingesting = new AtomicInteger();
 
   private final AtomicReference<long[]> spareIndex = new AtomicReference<>();
 
@@ -95,9 +117,27 @@ final class RocksRows {
   RocksRows(String owner, Shared shared) {
     this.owner = owner;
     this.shared = shared;
-    filter = new FamilyFilter(shared.scanner, shared.filterBytes, spilling);
+    filter = new FamilyFilter(shared.filters, spilling, family());
     cache = new FamilyCache(shared.scanner, shared.cacheBudget, spilling);
+    transfers = new TransferOrder(shared.transfers, this);
     open = new WriteBuffer(0, null, shared.pages);
+  }
+
+  /** As {@link RocksStore#adopt}, before any other use. */
+  void adopt(Path sorted) throws RocksDBException {
+    ColumnFamilyHandle family = shared.families.findOrMake(owner);
+    try (var copying = new IngestExternalFileOptions()) {
+      shared.families.database.ingestExternalFile(family, List.of(sorted.toString()), copying);
+    }
+    filter.onAdopted(family);
+  }
+
+  boolean isWarm() {
+    return filter.isWarm() && cache.isWarm();
+  }
+
+  void expectReads(boolean expected) {
+    cache.expectReads(expected, family());
   }
 
   /** Null until a table has been spilled. */
@@ -106,6 +146,7 @@ final class RocksRows {
   }
 
   synchronized Object get(Bytes key) {
+    shared.scanner.onTableUsed();
     byte[] value = findInMemory(key);
     if (value == null) {
       value = shared.reader.read(family(), key);
@@ -135,6 +176,7 @@ final class RocksRows {
 
   /** The value, which is empty if there is none, or null if only RocksDB can tell. */
   private synchronized byte[] findInMemory(Bytes key) {
+    awaitFiles();
     if (key.equals(counterKey)) {
       deferCounter();
     }
@@ -163,6 +205,7 @@ final class RocksRows {
     if (from.compareTo(to) >= 0) {
       return true;
     }
+    awaitFiles();
     deferCounter();
     index();
     // Tables first: one that is spilled meanwhile is then seen twice, and not missed.
@@ -203,6 +246,75 @@ final class RocksRows {
     return true;
   }
 
+  /** As {@link Disk#readInBackground}. No later table is spilled until the range has been read. */
+  synchronized void readInBackground(Bytes from, Bytes to, int bytes, Consumer<Disk.Range> done) {
+    seal();
+    long earlier = seals;
+    transfers.add(
+        0,
+        () -> {
+          spillUpTo(earlier);
+          done.accept(
+              RangePacker.read(
+                  shared.families.database, family(), from, to, bytes, shared.encoders.get()));
+        });
+  }
+
+  /** As {@link Disk#replace}, unless it returns false. */
+  synchronized boolean tryToReplaceInBulk(Disk.Range range, Disk.Put last) {
+    deferCounter();
+    index();
+    PackedChanges rows = pack(range.rows());
+    boolean follows = load != null && open.isEmpty() && load.isFollowedBy(range, last);
+    if (last.key().compareTo(range.to()) < 0
+        || (!follows && rows.bytes().length < LEAST_BULK_BYTES)) {
+      return false;
+    }
+    if (!follows) {
+      seal();
+      long earlier = seals;
+      transfers.add(0, () -> spillUpTo(earlier));
+      load = new BulkLoad(owner, shared, transfers, this::ingest, range.from(), last.key());
+    }
+    load.add(rows, range.to(), pack(List.of(last)));
+    return true;
+  }
+
+  boolean isBacklogged() {
+    return shared.transfers.isBacklogged();
+  }
+
+  /** The file is durable at once, so the writes before it have to be. */
+  private void ingest(IncomingFile file) throws RocksDBException {
+    shared.families.flush(List.of(family()));
+    synchronized (spilling) {
+      filter.onIngesting();
+      cache.onIngesting();
+      file.ingest();
+    }
+  }
+
+  private void endLoad() {
+    if (load != null) {
+      load.endFile();
+      load = null;
+      ingesting.incrementAndGet();
+      transfers.add(
+          0,
+          () -> {
+            ingesting.decrementAndGet();
+            filter.onIngested(family());
+          });
+    }
+  }
+
+  private void awaitFiles() {
+    endLoad();
+    if (ingesting.get() > 0) {
+      transfers.awaitAll();
+    }
+  }
+
   synchronized void write(PackedChanges changes) {
     deferCounter();
     defer(changes);
@@ -234,6 +346,7 @@ final class RocksRows {
   }
 
   private void sealIfFull() {
+    shared.scanner.onTableUsed();
     if (!isWritten) {
       isWritten = true;
       shared.families.expect(owner);
@@ -266,23 +379,36 @@ final class RocksRows {
     }
   }
 
-  /** Whatever the spiller is asked to do after this finds all the writes so far in RocksDB. */
+  /** Whatever {@code next} asks the spiller to do finds all the writes so far in RocksDB. */
+  synchronized void sealAndThen(Runnable next) {
+    seal();
+    transfers.afterAll(next);
+  }
+
   synchronized void seal() {
+    endLoad();
     deferCounter();
     index();
     if (open.isEmpty()) {
       return;
     }
-    filter.dropIfUnused();
     WriteBuffer full = open;
     sealed.addFirst(full);
     open = new WriteBuffer(full.keys(), spareIndex.getAndSet(null), shared.pages);
     scannedBytes = 0;
     fullAt = anyFullness();
-    shared.spiller.add(full.bytes(), this::spill);
-    if (shared.spiller.isFull()) {
-      spill();
+    long number = ++seals;
+    int bytes = full.bytes();
+    transfers.afterAll(() -> shared.spiller.add(bytes, () -> spillUpTo(number)));
+    if (shared.spiller.isFullWith(transfers.isIdle() ? 0 : unspilledBytes())) {
+      transfers.awaitAll();
+      spillUpTo(number);
     }
+  }
+
+  /** The bytes that RocksDB has yet to be given. */
+  synchronized long unspilledBytes() {
+    return unindexedBytes + open.bytes() + sealed.stream().mapToLong(WriteBuffer::bytes).sum();
   }
 
   void dropCache() {
@@ -293,12 +419,16 @@ final class RocksRows {
     return ThreadLocalRandom.current().nextDouble(0.75, 1.5);
   }
 
-  private void spill() {
+  private void spillUpTo(long number) {
+    if (spills >= number) {
+      return;
+    }
     var spilled = new ArrayList<WriteBuffer>();
     synchronized (spilling) {
-      while (!sealed.isEmpty()) {
+      for (long next = spills + 1; next <= number; next++) {
         spill(sealed.getLast());
         spilled.add(sealed.removeLast());
+        spills = next;
       }
     }
     awaitReaders();
@@ -311,13 +441,14 @@ final class RocksRows {
   private void spill(WriteBuffer writeBuffer) {
     try {
       ColumnFamilyHandle family = shared.families.findOrMake(owner);
-      filter.add(writeBuffer);
+      filter.add(writeBuffer, family);
       cache.update(writeBuffer);
       try (WriteBatch batch = WriteBatchBuilder.batchOf(writeBuffer, family.getID())) {
+        shared.families.options.pace.onGiven(batch.getDataSize(), System.nanoTime());
         shared.families.database.write(shared.families.options.writing, batch);
       }
       if (writeBuffer.ranges().stream().anyMatch(RocksRows::coversEverything)) {
-        shared.reclaimer.erased(family);
+        shared.reclaimer.erased(family, () -> filter.onErased(family));
       } else {
         writeBuffer.ranges().forEach(it -> shared.reclaimer.deleted(family, it.from(), it.to()));
       }

@@ -14,15 +14,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -38,16 +40,19 @@ import org.rocksdb.util.Environment;
  */
 public final class RocksStore implements DiskStore {
   /**
-   * @param cacheBytes a fifth for data blocks, and the rest for the rows that leaders read. {@link
-   *     RocksOptions} bounds the indexes and filters
-   * @param memtableBytes for all the machines; their write-back tables take twice that of heap, and
-   *     their filters up to that
+   * @param cacheBytes a fifth for RocksDB's blocks, and the rest for the rows that leaders read.
+   *     The filters of keys take up to a third as much again, of heap
+   * @param memtableBytes for all the machines; their write-back tables take twice that of heap
    * @param flushPause the least time between flushes, which keeps their files from being tiny
    * @param claim whose it is; a database with another claim is refused
    */
   public record Settings(long cacheBytes, long memtableBytes, Duration flushPause, String claim) {
     long blockCacheBytes() {
       return cacheBytes / 5;
+    }
+
+    long filterBytes() {
+      return cacheBytes / 3;
     }
   }
 
@@ -76,6 +81,7 @@ public final class RocksStore implements DiskStore {
   private final BlockingQueue<Waiter> waiters = new LinkedBlockingQueue<>();
   private final CountDownLatch closing = new CountDownLatch(1);
   private final WriteBufferFlusher writeBufferFlusher;
+  private final RangeTransfers transfers;
   private final SpaceReclaimer spaceReclaimer;
   private final RocksReader reader;
   private final FamilyScanner scanner;
@@ -92,6 +98,7 @@ public final class RocksStore implements DiskStore {
     memtableBytes = settings.memtableBytes();
     DurableFiles.create(folder);
     this.folder = folder;
+    IncomingFile.deleteAll(folder);
     syncedEnd = new SyncedEnd(folder);
     RocksFiles.verifyBeforeOpening(folder);
     loadLibrary(folder.toAbsolutePath());
@@ -99,6 +106,7 @@ public final class RocksStore implements DiskStore {
     columnFamilies = ColumnFamilies.open(folder, options, settings.claim());
     database = columnFamilies.database;
     writeBufferFlusher = new WriteBufferFlusher(memtableBytes, onFailure);
+    transfers = new RangeTransfers(memtableBytes / 8, onFailure);
     spaceReclaimer = new SpaceReclaimer(database, onFailure);
     reader = new RocksReader(database, onFailure);
     scanner = new FamilyScanner(database, onFailure);
@@ -108,11 +116,13 @@ public final class RocksStore implements DiskStore {
             columnFamilies,
             codec,
             ThreadLocal.withInitial(codec::newEncoder)::get,
+            folder,
             writeBufferFlusher,
+            transfers,
             spaceReclaimer,
             reader,
             scanner,
-            new AtomicLong(memtableBytes),
+            new FamilyFilter.Shared(columnFamilies, scanner, folder, settings.filterBytes()),
             new FamilyCache.Budget(
                 new AtomicLong(rowBytes),
                 () -> REPLICAS_PER_LEADER * rowBytes / owners.size(),
@@ -151,6 +161,15 @@ public final class RocksStore implements DiskStore {
         rows, reminder -> flush(List.of(rows), () -> synced.accept(reminder)), synced);
   }
 
+  /**
+   * Whether each disk that is in use has its filter of keys, or is to go without, and no cache is
+   * being filled ahead of its reads. Until then, which is only just after a start, a read may cost
+   * twenty times as much. It never blocks.
+   */
+  public boolean isWarm() {
+    return owners.values().stream().allMatch(RocksRows::isWarm);
+  }
+
   /** The rest of the name of each owner that begins so, and has ever stored a row. */
   public List<String> ownersAfter(String prefix) {
     return columnFamilies.names().stream()
@@ -165,9 +184,10 @@ public final class RocksStore implements DiskStore {
     if (owners.containsKey(owner) || columnFamilies.find(owner) != null) {
       throw new IllegalStateException("the disk of " + owner + " has been used");
     }
-    try (var copying = new IngestExternalFileOptions()) {
-      database.ingestExternalFile(
-          columnFamilies.findOrMake(owner), List.of(sorted.toString()), copying);
+    try {
+      var rows = new RocksRows(owner, shared);
+      rows.adopt(sorted);
+      owners.put(owner, rows);
       vouchForManifest();
     } catch (RocksDBException e) {
       throw failure(e);
@@ -181,24 +201,54 @@ public final class RocksStore implements DiskStore {
   }
 
   /**
-   * How much more space its merges may need. Each keeps a whole family's files until it has written
-   * them anew. Blocks, and gives 0 once the store is closing.
+   * Blocks, and gives nothing once the store is closing.
+   *
+   * @param prefix the owners that begin so are listed, by the rest of their names
    */
-  public synchronized long bytesForMerges() {
+  public synchronized TableSpace space(String prefix) {
     if (closing.getCount() == 0) {
-      return 0;
+      return TableSpace.NONE;
     }
-    List<Long> largestFirst =
-        columnFamilies.all().stream()
-            .map(family -> database.getColumnFamilyMetaData(family).size())
-            .sorted(Comparator.reverseOrder())
-            .toList();
+    var bytesByName = new TreeMap<String, Long>();
+    var largestFirst = new ArrayList<Long>();
+    long unflushedBytes = 0;
+    for (String owner : columnFamilies.names()) {
+      ColumnFamilyHandle family = columnFamilies.find(owner);
+      long stored = database.getColumnFamilyMetaData(family).size();
+      long unflushed = unflushedBytesOf(owner, family);
+      unflushedBytes += unflushed;
+      largestFirst.add(stored + unflushed);
+      if (owner.startsWith(prefix)) {
+        bytesByName.put(owner.substring(prefix.length()), stored + unflushed);
+      }
+    }
+    largestFirst.sort(Comparator.reverseOrder());
     File[] tables = folder.toFile().listFiles((_, name) -> name.endsWith(".sst"));
     long written =
         Stream.ofNullable(tables).flatMap(Stream::of).mapToLong(File::length).sum()
-            - largestFirst.stream().reduce(0L, Long::sum);
+            - (largestFirst.stream().reduce(0L, Long::sum) - unflushedBytes);
     long most = largestFirst.stream().limit(RocksOptions.MERGES_AT_ONCE).reduce(0L, Long::sum);
-    return Math.clamp(most - written, 0, most);
+    return new TableSpace(bytesByName, unflushedBytes, Math.clamp(most - written, 0, most));
+  }
+
+  private long unflushedBytesOf(String owner, ColumnFamilyHandle family) {
+    RocksRows rows = owners.get(owner);
+    try {
+      return database.getLongProperty(family, "rocksdb.cur-size-all-mem-tables")
+          + (rows == null ? 0 : rows.unspilledBytes());
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /**
+   * Frees the space of rows that were deleted or replaced, which RocksDB would keep until more is
+   * written. It returns at once, and does nothing while an earlier call is still at work.
+   */
+  public synchronized void reclaim() {
+    if (closing.getCount() > 0 && spaceReclaimer.tryToBeginSweep()) {
+      sync(() -> spaceReclaimer.sweep(columnFamilies.all(), folder.toFile()));
+    }
   }
 
   @Override
@@ -207,8 +257,17 @@ public final class RocksStore implements DiskStore {
   }
 
   private void flush(Collection<RocksRows> rows, Runnable done) {
-    rows.forEach(RocksRows::seal);
-    writeBufferFlusher.add(0, () -> waiters.add(new Waiter(rows, done)));
+    var left = new AtomicInteger(rows.size());
+    Runnable countDown =
+        () -> {
+          if (left.decrementAndGet() <= 0) {
+            writeBufferFlusher.add(0, () -> waiters.add(new Waiter(rows, done)));
+          }
+        };
+    rows.forEach(each -> each.sealAndThen(countDown));
+    if (rows.isEmpty()) {
+      countDown.run();
+    }
   }
 
   private int share() {
@@ -266,6 +325,7 @@ public final class RocksStore implements DiskStore {
   @Override
   public void close() {
     owners.values().forEach(RocksRows::seal);
+    transfers.finish();
     boolean spilled = writeBufferFlusher.finish();
     synchronized (this) {
       closing.countDown();

@@ -6,7 +6,9 @@ import dev.piecewise.machine.Bytes;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Predicate;
+import org.rocksdb.RocksIterator;
 
 /**
  * A set-associative cache of small rows, outside the heap. A key's hash picks a bucket, which holds
@@ -20,12 +22,19 @@ import java.util.function.Predicate;
 final class RowBuckets implements AutoCloseable {
   private static final int BUCKET_BYTES = 512;
   private static final int BUCKETS_IN_A_CHUNK = 8_192;
+  private static final int CACHE_LINE_BYTES = 64;
   private static final int HEADER_BYTES = 2;
-  private static final int MOST_ROW_BYTES = 255;
+  static final int MOST_ROW_BYTES = 255;
 
   private final Arena arena = Arena.ofShared();
   private final MemorySegment[] chunks;
   private final int count;
+
+  /** For the one {@link Bucket} that is in use. */
+  private final byte[] copy = new byte[BUCKET_BYTES];
+
+  @SuppressWarnings("UnusedVariable") // Without it, the compiler would drop the early loads.
+  private int preloaded;
 
   /** The first use of so much memory can take seconds, so it pauses after each chunk. */
   RowBuckets(long bytes, Runnable pause) {
@@ -61,14 +70,80 @@ final class RowBuckets implements AutoCloseable {
         : Arrays.copyOfRange(bucket.rows, at + HEADER_BYTES + key.length, at + bucket.lengthAt(at));
   }
 
-  /** Adds a row unless its key is here. If it may not evict others, it needs free room. */
-  void add(byte[] key, byte[] value, boolean mayEvict) {
+  /** Adds a row unless its key is here, and may evict others. */
+  void add(byte[] key, byte[] value) {
     var bucket = new Bucket(numberOf(key, 0, key.length));
-    int at = bucket.search(key, 0, key.length);
-    if (bucket.lengthAt(at) == 0
-        && (mayEvict || at + bytesFor(key.length, value.length) < BUCKET_BYTES)) {
+    if (bucket.lengthAt(bucket.search(key, 0, key.length)) == 0) {
       bucket.prepend(key, 0, key.length, value, 0, value.length);
       bucket.store();
+    }
+  }
+
+  /** A few rows on their way in, as buckets hold them. */
+  static final class Batch {
+    static final int ROWS = 32;
+
+    private final byte[] rows = new byte[ROWS * MOST_ROW_BYTES + 1];
+    private final int[] starts = new int[ROWS + 1];
+    private final BitSet prefixes = new BitSet();
+    private int size;
+    private long seenBytes;
+
+    /** Takes the iterator's row, unless that is too large. */
+    void take(RocksIterator row) {
+      int at = starts[size];
+      int room = MOST_ROW_BYTES - HEADER_BYTES;
+      int keyLength = row.key(rows, at + HEADER_BYTES, room);
+      int valueRoom = Math.max(0, room - keyLength);
+      int valueLength = row.value(rows, at + MOST_ROW_BYTES - valueRoom, valueRoom);
+      seenBytes += (long) keyLength + valueLength;
+      int length = bytesFor(keyLength, valueLength);
+      if (length > 0) {
+        rows[at] = (byte) length;
+        rows[at + 1] = (byte) keyLength;
+        starts[++size] = at + length;
+        prefixes.set(keyLength == 0 ? 0 : rows[at + HEADER_BYTES] & 0xff);
+      }
+    }
+
+    /** Of all the rows that it has been shown. */
+    long seenBytes() {
+      return seenBytes;
+    }
+
+    /** The first bytes of its keys. */
+    BitSet prefixes() {
+      return prefixes;
+    }
+
+    void clear() {
+      size = 0;
+      prefixes.clear();
+    }
+  }
+
+  /** Adds those whose keys are not here, where there is free room. */
+  void addAll(Batch batch) {
+    var numbers = new int[batch.size];
+    for (int i = 0; i < batch.size; i++) {
+      int at = batch.starts[i];
+      numbers[i] = numberOf(batch.rows, at + HEADER_BYTES, batch.rows[at + 1] & 0xff);
+    }
+    // Waiting for memory was half of a fill. These waits overlap.
+    for (int number : numbers) {
+      for (int line = 0; line < BUCKET_BYTES; line += CACHE_LINE_BYTES) {
+        preloaded += chunks[number / BUCKETS_IN_A_CHUNK].get(JAVA_BYTE, offsetOf(number) + line);
+      }
+    }
+    for (int i = 0; i < batch.size; i++) {
+      int from = batch.starts[i];
+      int length = batch.starts[i + 1] - from;
+      var bucket = new Bucket(numbers[i]);
+      int at = bucket.search(batch.rows, from + HEADER_BYTES, batch.rows[from + 1] & 0xff);
+      if (bucket.lengthAt(at) == 0 && at + length < BUCKET_BYTES) {
+        MemorySegment.copy(batch.rows, from, bucket.memory, JAVA_BYTE, bucket.offset + at, length);
+        bucket.memory.set(JAVA_BYTE, bucket.offset + at + length, (byte) 0);
+      }
     }
   }
 
@@ -98,6 +173,10 @@ final class RowBuckets implements AutoCloseable {
     bucket.store();
   }
 
+  private static long offsetOf(int number) {
+    return (long) (number % BUCKETS_IN_A_CHUNK) * BUCKET_BYTES;
+  }
+
   private int numberOf(byte[] bytes, int keyAt, int keyLength) {
     return (int) Math.unsignedMultiplyHigh(KeyHash.of(bytes, keyAt, keyLength), count);
   }
@@ -109,13 +188,13 @@ final class RowBuckets implements AutoCloseable {
 
   /** A copy in the heap. Copying asks for all its cache lines at once, which a search would not. */
   private final class Bucket {
-    private final byte[] rows = new byte[BUCKET_BYTES];
+    private final byte[] rows = copy;
     private final MemorySegment memory;
     private final long offset;
 
     Bucket(int number) {
       memory = chunks[number / BUCKETS_IN_A_CHUNK];
-      offset = (long) (number % BUCKETS_IN_A_CHUNK) * BUCKET_BYTES;
+      offset = offsetOf(number);
       MemorySegment.copy(memory, JAVA_BYTE, offset, rows, 0, BUCKET_BYTES);
     }
 

@@ -374,7 +374,8 @@ final class Segment {
     return (int) checksum.getValue();
   }
 
-  private long stampAt(long position) {
+  /** Names the block at a position. No other block of any log has that name, but by chance. */
+  long stampAt(long position) {
     return salt ^ position;
   }
 

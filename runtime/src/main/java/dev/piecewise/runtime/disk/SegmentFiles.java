@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
@@ -32,7 +33,11 @@ final class SegmentFiles {
   private static final Logger log = LoggerFactory.getLogger(SharedLog.class);
   private static final String LIVE = ".log";
   private static final String SPARE = ".spare";
-  private static final int MAX_SPARES = 4;
+  private static final int LEAST_SPARES = 4;
+  private static final int MOST_SPARES = 64;
+
+  /** More than the least spares take at most one part in so many of what is free on the volume. */
+  private static final int FREE_BYTES_PER_SPARE_BYTE = 16;
 
   private final ByteBuffer zeros = UncachedFile.newBuffer();
   private final Path folder;
@@ -41,6 +46,9 @@ final class SegmentFiles {
   private final SyncedEnd syncedEnd;
   private final Deque<Segment> chain = new ConcurrentLinkedDeque<>();
   private final Queue<Path> spares = new ConcurrentLinkedQueue<>();
+
+  /** The stamps of the last two blocks that were replayed whole. */
+  private final Deque<Long> lastStamps = new ArrayDeque<>();
 
   SegmentFiles(Path folder, SharedLog.Settings settings) {
     this.folder = folder;
@@ -169,12 +177,26 @@ final class SegmentFiles {
             throw damageAtEndOf(segment);
           }
           onDamage.accept(segment, block);
+        } else {
+          noteWhole(segment.stampAt(block.start()));
         }
         oldestNeeded = Math.max(oldestNeeded, block.oldestNeeded());
         replay(segment, block, replay);
       }
     }
     throw new IllegalStateException("the log has no segment");
+  }
+
+  private void noteWhole(long stamp) {
+    lastStamps.addLast(stamp);
+    if (lastStamps.size() > 2) {
+      lastStamps.removeFirst();
+    }
+  }
+
+  /** One more block may have been written, though its sync did not return. */
+  boolean endedWith(long stamp) {
+    return lastStamps.contains(stamp);
   }
 
   private static void replay(
@@ -299,7 +321,7 @@ final class SegmentFiles {
     Segment segment = chain.removeFirst();
     segment.close();
     Path path = pathOf(segment.sequence(), LIVE);
-    if (spares.size() >= MAX_SPARES || Files.size(path) > 2 * segmentBytes) {
+    if (Files.size(path) > 2 * segmentBytes) {
       Files.delete(path);
       DurableFiles.force(folder);
     } else {
@@ -307,6 +329,25 @@ final class SegmentFiles {
       DurableFiles.force(folder);
       spares.add(spare);
     }
+    // A later name is that of a file which was written beforehand, and which extend may have open.
+    Path newestRetired = pathOf(segment.sequence(), SPARE);
+    for (Path spare : List.copyOf(spares)) {
+      if (spares.size() <= sparesWanted()) {
+        break;
+      } else if (spare.compareTo(newestRetired) <= 0 && spares.remove(spare)) {
+        Files.delete(spare);
+        DurableFiles.force(folder);
+      }
+    }
+  }
+
+  /**
+   * A busy log shrinks whenever machines save, and then grows again. Each file that it deletes
+   * meanwhile must be made anew, and filled with zeros.
+   */
+  private long sparesWanted() {
+    long affordable = folder.toFile().getUsableSpace() / FREE_BYTES_PER_SPARE_BYTE / segmentBytes;
+    return Math.clamp(Math.min(affordable, 2L * chain.size()), LEAST_SPARES, MOST_SPARES);
   }
 
   void close() throws IOException {

@@ -78,6 +78,19 @@ public final class SharedLog implements DiskStore {
     log.sync(done);
   }
 
+  /** From now on, the listener gets each block's stamp after its sync, before any waiter runs. */
+  public void onBlockSynced(LongConsumer listener) {
+    log.onBlockSynced(listener);
+  }
+
+  /**
+   * Whether the log was opened as a process left it whose last sync had this stamp. It then has
+   * every write that was reported as synced.
+   */
+  public boolean endedWith(long stamp) {
+    return segmentFiles.endedWith(stamp);
+  }
+
   @Override
   public boolean isCongested() {
     return log.isCongested();

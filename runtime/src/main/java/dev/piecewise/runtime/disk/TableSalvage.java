@@ -75,6 +75,7 @@ public final class TableSalvage implements AutoCloseable {
   public void drop(Set<String> owners) throws IOException {
     try {
       for (String owner : owners) {
+        Files.deleteIfExists(SavedFilter.pathOf(folder, columnFamilies.find(owner)));
         columnFamilies.database.dropColumnFamily(columnFamilies.find(owner));
       }
     } catch (RocksDBException e) {

@@ -32,8 +32,9 @@ final class WriteBufferFlusher {
     return backlogBytes.get() >= fullBytes / 2;
   }
 
-  boolean isFull() {
-    return backlogBytes.get() >= fullBytes && !backgroundThread.hasFailed();
+  /** Whether it would be full with so many more bytes. */
+  boolean isFullWith(long bytes) {
+    return backlogBytes.get() + bytes >= fullBytes && !backgroundThread.hasFailed();
   }
 
   /** Returns whether all that was asked for has been done. */

@@ -6,31 +6,27 @@ package dev.piecewise.runtime.net;
  * another. Prompt peers earn the least again.
  */
 final class FailureDetectorTimeout {
-  /** Unless the least is more. An answer that is later than twice this shows an outage instead. */
-  private static final int MOST_TICKS = 12;
-
   /** It falls by one tick in so many. */
   private static final int TICKS_TO_FALL = 120;
 
-  private final int leastTicks;
-
   /** Nothing is known of a new peer, and it may have just started. */
-  private int ticks = MOST_TICKS;
+  private int ticks;
 
   private int calmTicks;
 
-  FailureDetectorTimeout(int leastTicks) {
-    this.leastTicks = leastTicks;
+  FailureDetectorTimeout(LinkTimings timings) {
+    ticks = timings.mostSuspicionTicks();
   }
 
-  boolean isExceededBy(int unansweredTicks) {
-    return unansweredTicks > Math.max(leastTicks, ticks);
+  boolean isExceededBy(int unansweredTicks, LinkTimings timings) {
+    return unansweredTicks > Math.max(timings.leastSuspicionTicks(), ticks);
   }
 
-  /** An answer came before so many ticks had passed. */
-  void answeredWithin(int waitedTicks) {
-    if (waitedTicks <= 2 * MOST_TICKS && 2 * waitedTicks >= ticks) {
-      ticks = Math.min(2 * waitedTicks, MOST_TICKS);
+  /** An answer came before so many ticks had passed. One that is far too late shows an outage. */
+  void answeredWithin(int waitedTicks, LinkTimings timings) {
+    int mostTicks = timings.mostSuspicionTicks();
+    if (waitedTicks <= 2 * mostTicks && 2 * waitedTicks >= ticks) {
+      ticks = Math.min(2 * waitedTicks, mostTicks);
       calmTicks = 0;
     }
   }

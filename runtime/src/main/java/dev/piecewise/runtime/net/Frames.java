@@ -1,6 +1,7 @@
 package dev.piecewise.runtime.net;
 
 import dev.piecewise.runtime.codec.Encoder;
+import dev.piecewise.runtime.codec.EnvelopeBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -33,10 +34,25 @@ final class Frames {
   /** The signature with which each side ends it. */
   static final byte PROOF = 7;
 
+  /** The ids of nodes that the sender cannot reach. It asks for an {@link #OFFER}. */
+  static final byte SEEK = 8;
+
+  /** Those of them that a {@link Relay} has just heard. */
+  static final byte OFFER = 9;
+
+  /** Before the hello, to a relay: all that follows is for another node. */
+  static final byte RELAY = 10;
+
+  /** Before the hello, from a relay: all that follows is from another node. */
+  static final byte RELAYED = 11;
+
   /** An {@link ClusterIdQuery}, in place of the hello. It has no payload. */
   static final byte INQUIRY = 16;
 
   static final byte INQUIRY_ANSWER = 17;
+
+  /** An {@link RpcClient}'s number for a call, and the request or the reply as an encoded value. */
+  static final byte CALL = 18;
 
   /** A frame of messages takes no more once it is this large. */
   static final int FULL_BYTES = 256 << 10;
@@ -55,30 +71,15 @@ final class Frames {
         .writeByte(kind);
   }
 
-  static ByteBuf beginMessages(LamportClock clock, int expectedBytes) {
-    return clock.life() == LamportClock.NO_LIFE
-        ? begin(MESSAGES, expectedBytes)
-        : begin(STAMPED_MESSAGES, 2 * Long.BYTES + expectedBytes)
-            .writeLong(clock.life())
-            .writeLong(0);
-  }
-
-  /** Copies one unsealed frame's messages to the end of another, unless that would overfill it. */
-  static boolean tryToMerge(ByteBuf into, ByteBuf from) {
-    if (into.writerIndex() + from.writerIndex() > FULL_BYTES) {
-      return false;
-    }
-    int start = HEADER_BYTES + 1 + (from.getByte(HEADER_BYTES) == MESSAGES ? 0 : 2 * Long.BYTES);
-    into.writeBytes(from, start, from.writerIndex() - start);
-    return true;
-  }
-
-  /** The clock is read last, so the stamp is above all that led to any of the messages. */
-  static ByteBuf sealMessages(ByteBuf frame, LamportClock clock) {
-    if (clock.life() != LamportClock.NO_LIFE) {
-      frame.setLong(HEADER_BYTES + 1 + Long.BYTES, clock.now());
-    }
-    return seal(frame);
+  /** A sealed frame. The clock is read now, so the stamp is above all that led to the messages. */
+  static ByteBuf of(EnvelopeBuffer messages, LamportClock clock) {
+    ByteBuf frame =
+        clock.life() == LamportClock.NO_LIFE
+            ? begin(MESSAGES, messages.length())
+            : begin(STAMPED_MESSAGES, 2 * Long.BYTES + messages.length())
+                .writeLong(clock.life())
+                .writeLong(clock.now());
+    return seal(frame.writeBytes(messages.array(), 0, messages.length()));
   }
 
   static ByteBuf seal(ByteBuf frame) {

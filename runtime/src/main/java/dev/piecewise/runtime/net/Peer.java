@@ -1,5 +1,6 @@
 package dev.piecewise.runtime.net;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -18,9 +19,6 @@ final class Peer {
   /** Beyond this, frames are dropped. A single larger frame passes if nothing else waits. */
   static final long MAX_UNSENT_BYTES = 64 << 20;
 
-  /** So much silence from a peer that is watched, or has been sent something, earns a ping. */
-  static final int PING_TICKS = 2;
-
   /** A running node speaks to some other node every second. */
   private static final int HEARD_TICKS = 60;
 
@@ -31,6 +29,7 @@ final class Peer {
   private final int node;
   private final List<PeerLink> links;
   private final FailureDetectorTimeout timeout;
+  private final Detour detour;
   private final AtomicInteger watchers = new AtomicInteger();
   private final AtomicInteger connections = new AtomicInteger();
   private final AtomicLong unsentBytes = new AtomicLong();
@@ -45,15 +44,41 @@ final class Peer {
   /** Since the peer was asked for a sign of life; 0 if it has given one. */
   private int unansweredTicks;
 
-  Peer(Network network, int node, List<LinkThread> threads, int suspicionTicks) {
+  Peer(Network network, int node, List<LinkThread> threads) {
     this.network = network;
     this.node = node;
-    links = threads.stream().map(thread -> new PeerLink(this, thread, suspicionTicks)).toList();
-    timeout = new FailureDetectorTimeout(suspicionTicks);
+    links = threads.stream().map(thread -> new PeerLink(this, thread)).toList();
+    timeout = new FailureDetectorTimeout(timings());
+    detour = new Detour(network, this);
+  }
+
+  LinkTimings timings() {
+    return network.timings();
+  }
+
+  Detour detour() {
+    return detour;
+  }
+
+  boolean isDirect() {
+    return detour.relay() == Route.DIRECT;
+  }
+
+  /** Sends one of the network's own frames, from the network thread. */
+  void tell(ByteBuf frame) {
+    if (reserve(frame.readableBytes())) {
+      heartbeatLink().send(frame);
+    } else {
+      frame.release();
+    }
   }
 
   int node() {
     return node;
+  }
+
+  boolean hasHigherId() {
+    return node > network.settings().node();
   }
 
   PeerLink linkOf(LinkThread thread) {
@@ -113,8 +138,8 @@ final class Peer {
     InetSocketAddress home = address();
     return home != null
         && channel != null
-        && channel.remoteAddress() instanceof InetSocketAddress remote
-        && remote.getAddress().equals(home.getAddress());
+        && !home.isUnresolved()
+        && home.getAddress().equals(Route.farEndOf(channel));
   }
 
   boolean isSuspected() {
@@ -123,6 +148,11 @@ final class Peer {
 
   boolean isHeard() {
     return silentTicks <= HEARD_TICKS && !suspected;
+  }
+
+  /** Whether it spoke between the last two ticks, and has not hung up since. */
+  boolean hasJustSpoken() {
+    return silentTicks == 1 && !suspected;
   }
 
   boolean hasRoom() {
@@ -168,7 +198,7 @@ final class Peer {
   private void suspect() {
     if (!suspected) {
       suspected = true;
-      network.suspect(node);
+      report();
     }
   }
 
@@ -180,15 +210,15 @@ final class Peer {
     if (spoke) {
       spokeSinceTick = false;
       if (unansweredTicks > 0) {
-        timeout.answeredWithin(unansweredTicks);
+        timeout.answeredWithin(unansweredTicks, timings());
         unansweredTicks = 0;
       }
     } else if (unansweredTicks > 0) {
       unansweredTicks = Math.min(unansweredTicks, Integer.MAX_VALUE - 1) + 1;
-      if (timeout.isExceededBy(unansweredTicks)) {
+      if (timeout.isExceededBy(unansweredTicks, timings())) {
         suspected = true;
       }
-    } else if (isWatched() && silence >= PING_TICKS) {
+    } else if (isWatched() && silence >= timings().pingTicks()) {
       unansweredTicks = 1;
       // With no link up, the heartbeat link's dial is the question.
       PeerLink link = anyConnectedLink();
@@ -198,8 +228,15 @@ final class Peer {
     }
     lookUpIfNeeded();
     if (isWatched() && (suspected || network.isExcluded(node))) {
-      network.suspect(node);
+      report();
     }
+  }
+
+  private void report() {
+    if (isWatched()) {
+      detour.want();
+    }
+    network.suspect(node);
   }
 
   /** The name may now be another machine's. If the lookup fails, the last address stays in use. */

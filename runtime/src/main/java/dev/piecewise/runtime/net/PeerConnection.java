@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,13 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   private final Network network;
   private final boolean dialled;
+
+  /** The node that was dialled, which is the peer or a relay. Null if this one was. */
+  private final Peer hop;
+
+  /** Null unless a relay was dialled. */
+  private final RelayFrames.Request relayRequest;
+
   private LinkThread thread;
   private Handshake handshake;
   private Peer peer;
@@ -52,6 +60,7 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   private Hello ours;
   private boolean tookFrame;
+  private boolean spokeBeforeSweep;
   private boolean awaitsRestOfFrame;
   private int heldAtSweep;
 
@@ -60,13 +69,16 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   /** The peer is null for a connection that was accepted, until it says who it is. */
   PeerConnection(Network network, Peer peer) {
-    this(network, network.networkThread(), peer);
+    this(network, network.networkThread(), peer, peer, null);
   }
 
-  PeerConnection(Network network, LinkThread thread, Peer peer) {
+  PeerConnection(
+      Network network, LinkThread thread, Peer peer, Peer hop, RelayFrames.Request relayRequest) {
     this.network = network;
     this.thread = thread;
     this.peer = peer;
+    this.hop = hop;
+    this.relayRequest = relayRequest;
     this.dialled = peer != null;
   }
 
@@ -90,7 +102,7 @@ final class PeerConnection extends ByteToMessageDecoder {
   }
 
   private void beginHandshake() {
-    handshake = network.handshakeWith(peer, channel);
+    handshake = network.handshakeWith(hop, channel);
     if (dialled) {
       channel.writeAndFlush(handshake.challenge());
     }
@@ -108,7 +120,10 @@ final class PeerConnection extends ByteToMessageDecoder {
   private void closeIfUseless() {
     int held = actualReadableBytes();
     boolean speaks = tookFrame || held - heldAtSweep >= LEAST_PROGRESS_BYTES;
-    if (!speaks || (marker != null && !marker.isDone())) {
+    // A link that is kept open is pinged only once in each sweep's time.
+    boolean mayBeSilent = spokeBeforeSweep && link != null && network.timings().isClusterLarge();
+    spokeBeforeSweep = speaks;
+    if (!(speaks || mayBeSilent) || (marker != null && !marker.isDone())) {
       channel.close();
       return;
     }
@@ -147,6 +162,9 @@ final class PeerConnection extends ByteToMessageDecoder {
     if (!handshake.isDone()) {
       handshake.take(frame).ifPresent(channel::writeAndFlush);
       if (handshake.isDone() && dialled) {
+        if (relayRequest != null) {
+          channel.write(relayRequest.toFrame());
+        }
         introduce(peer.node());
       }
       return;
@@ -157,6 +175,9 @@ final class PeerConnection extends ByteToMessageDecoder {
       channel.writeAndFlush(network.answer().toFrame()).addListener(ChannelFutureListener.CLOSE);
       return;
     }
+    if (!greeted && !dialled && tookRoute(context, frame)) {
+      return;
+    }
     if (!greeted) {
       greet(Hello.read(frame));
       return;
@@ -164,20 +185,53 @@ final class PeerConnection extends ByteToMessageDecoder {
     switch (frame.readByte()) {
       case Frames.MESSAGES -> {
         network.clock().heard(peer.node(), LamportClock.NO_LIFE, 0);
+        link.used();
         thread.arrived(peer.node(), frame);
       }
       case Frames.STAMPED_MESSAGES -> {
         network.clock().heard(peer.node(), frame.readLong(), frame.readLong());
+        link.used();
         thread.arrived(peer.node(), frame);
       }
       case Frames.PING -> {
-        if (channel.isWritable()) {
+        if (channel.isWritable() && network.hasLease()) {
           channel.writeAndFlush(Frames.empty(Frames.PONG), channel.voidPromise());
         }
       }
-      case Frames.PONG -> PingCounter.of(channel).onPong();
+      case Frames.PONG -> {}
+      case Frames.SEEK -> forEachNodeIn(frame, sought -> network.relay().seek(peer, sought));
+      case Frames.OFFER -> forEachNodeIn(frame, heard -> heard.detour().offeredBy(peer.node()));
       case Frames.HELLO -> admit(Hello.read(frame.readerIndex(frame.readerIndex() - 1)));
       default -> throw new CorruptedFrameException("a frame is of an unknown kind");
+    }
+  }
+
+  /** Takes a frame that says where the connection leads or comes from, if this is one. */
+  private boolean tookRoute(ChannelHandlerContext context, ByteBuf frame) {
+    byte kind = frame.getByte(frame.readerIndex());
+    if (kind != Frames.RELAY && kind != Frames.RELAYED) {
+      return false;
+    }
+    if (Route.relayOf(channel) != Route.DIRECT) {
+      throw new CorruptedFrameException("it has passed through a relay already");
+    }
+    frame.skipBytes(1);
+    if (kind == Frames.RELAYED) {
+      RelayFrames.readRoute(frame).mark(channel);
+    } else {
+      var splice = network.relay().connect(channel, RelayFrames.Request.read(frame));
+      sweeps.cancel(false);
+      context.pipeline().replace(this, null, splice);
+    }
+    return true;
+  }
+
+  private void forEachNodeIn(ByteBuf frame, Consumer<Peer> action) {
+    while (frame.isReadable()) {
+      Peer named = network.known(frame.readInt());
+      if (named != null && !named.equals(peer)) {
+        action.accept(named);
+      }
     }
   }
 

@@ -26,7 +26,12 @@ public record PeerSockets(InetSocketAddress listener, InetSocketAddress home, Op
   }
 
   /** Sets a new channel up. */
-  ChannelHandler initializer(Tls.Role role, Supplier<PeerConnection> connection) {
+  ChannelHandler initializer(Tls.Role role, Supplier<? extends ChannelHandler> connection) {
+    return initializer(tls, role, connection);
+  }
+
+  static ChannelHandler initializer(
+      Optional<Tls> tls, Tls.Role role, Supplier<? extends ChannelHandler> connection) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {

@@ -84,6 +84,16 @@ public final class Transport {
         && socket.tcpInfo().state() != TCP_FIN_WAIT2;
   }
 
+  /**
+   * Lets the acknowledgement of the next segment wait 40 ms for an answer to carry it. After a
+   * silence Linux would send it at once, in a packet of its own. NIO cannot ask for this.
+   */
+  static void delayNextAcknowledgement(Channel channel) {
+    if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+      socket.config().setTcpQuickAck(false);
+    }
+  }
+
   /** Whether this machine has the host of that address. */
   public static boolean isLocal(InetSocketAddress address) {
     if (address.isUnresolved()) {

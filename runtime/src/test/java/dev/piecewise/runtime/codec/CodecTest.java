@@ -10,6 +10,7 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Damage;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
@@ -90,6 +91,29 @@ class CodecTest {
     for (Object sample : SAMPLES) {
       assertThat(CODEC.decode(CODEC.encode(sample))).isEqualTo(sample);
     }
+  }
+
+  @Test
+  void namesThatLookLikeNumbersKeepTheirSpelling() {
+    for (String name :
+        List.of("0", "00", "007", "9999", "10000", "-1", "1a", "/", ":", "12é", "7".repeat(128))) {
+      assertThat(CODEC.decode(CODEC.encode(FACE.at(1, name)))).isEqualTo(FACE.at(1, name));
+    }
+  }
+
+  @Test
+  void aBufferHoldsEachEnvelopeAfterItsLengthAndNothingOfOneThatFailed() {
+    var envelope = new Envelope(FACE.at(1), "a".repeat(5_000));
+    EnvelopeBuffer buffer = CODEC.newEnvelopeBuffer();
+    buffer.add(envelope);
+    assertThatThrownBy(() -> buffer.add(new Envelope(FACE.at(1), new Object())))
+        .isInstanceOf(IllegalArgumentException.class);
+    buffer.add(envelope);
+
+    byte[] alone = CODEC.encode(envelope);
+    var expected = ByteBuffer.allocate(2 * (Integer.BYTES + alone.length));
+    expected.putInt(alone.length).put(alone).putInt(alone.length).put(alone);
+    assertThat(ByteBuffer.wrap(buffer.array(), 0, buffer.length())).isEqualTo(expected.flip());
   }
 
   @Test

@@ -224,19 +224,7 @@ class DiskContractTest {
 
   /** Returns the last sync that each owner was told of. */
   private Map<String, Long> writeUntilKilled(int syncs) throws IOException, InterruptedException {
-    Process child =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx256m",
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-cp",
-                System.getProperty("java.class.path"),
-                DoomedWriter.class.getName(),
-                kind.name(),
-                folder.toString())
-            .redirectErrorStream(true)
-            .start();
+    Process child = DoomedWriter.start(DoomedWriter.class, kind.name(), folder.toString());
     var synced = new HashMap<String, Long>();
     try (BufferedReader lines = child.inputReader()) {
       int seen = 0;

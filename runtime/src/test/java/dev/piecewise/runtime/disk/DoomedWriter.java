@@ -25,6 +25,21 @@ final class DoomedWriter {
     System.in.readAllBytes();
   }
 
+  /** Starts this writer or another, with its errors among its output. */
+  static Process start(Class<?> main, String... arguments) throws IOException {
+    var builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx256m",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-cp",
+            System.getProperty("java.class.path"),
+            main.getName());
+    builder.command().addAll(List.of(arguments));
+    return builder.redirectErrorStream(true).start();
+  }
+
   private static void write(DiskStore store, String owner) {
     var window = new Semaphore(20);
     Disk disk =
@@ -44,7 +59,7 @@ final class DoomedWriter {
     }
   }
 
-  private static void die(Throwable cause) {
+  static void die(Throwable cause) {
     System.out.println("failed " + cause);
     Runtime.getRuntime().halt(1);
   }

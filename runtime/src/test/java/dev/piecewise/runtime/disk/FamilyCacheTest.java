@@ -9,6 +9,7 @@ import dev.piecewise.runtime.codec.PackedChanges;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -92,6 +93,47 @@ class FamilyCacheTest {
 
       assertThat(freeBytes).hasValue(1 << 20);
     }
+  }
+
+  @Test
+  void anIdleNodeFillsTheCacheAheadOfItsReadsAndKeepsItWhileTheyAreExpected()
+      throws IOException, RocksDBException {
+    RocksStore.loadLibrary(folder);
+    int keys = 20_000;
+    try (var options = new RocksOptions(settings(1 << 20));
+        var families = ColumnFamilies.open(folder, options, "test");
+        var scanner = new FamilyScanner(families.database, failures::add)) {
+      var family = families.findOrMake("owner");
+      for (int number = 0; number < keys; number++) {
+        families.database.put(family, options.writing, key(number).unwrap(), valueOf(number));
+      }
+      families.flush(List.of(family));
+      var budget = new FamilyCache.Budget(new AtomicLong(8 << 20), () -> 8 << 20, true);
+      var cache = new FamilyCache(scanner, budget, this);
+      var gate = new CompletableFuture<Void>();
+      scanner.run(gate::join);
+      cache.expectReads(true, family);
+      boolean wasWarm = cache.isWarm();
+      gate.complete(null);
+      var filled = new CompletableFuture<Void>();
+      scanner.run(() -> filled.complete(null));
+      filled.join();
+      cache.update(new WriteBuffer(0, null, new PagePool(0)));
+
+      assertThat(List.of(wasWarm, cache.isWarm())).containsExactly(false, true);
+      int[] held = IntStream.range(0, keys).filter(it -> cache.find(key(it)) != null).toArray();
+      assertThat(held).hasSizeGreaterThan(keys * 8 / 10);
+      assertThat(IntStream.of(held))
+          .allMatch(it -> Arrays.equals(cache.find(key(it)), valueOf(it)));
+      cache.drop();
+    }
+  }
+
+  /** One in twenty is near the largest that a cache holds, on either side. */
+  private static byte[] valueOf(int number) {
+    var value = new byte[number % 20 == 0 ? 240 + number / 20 % 20 : 1 + number % 30];
+    new Random(number).nextBytes(value);
+    return value;
   }
 
   private static RocksStore.Settings settings(int cacheBytes) {

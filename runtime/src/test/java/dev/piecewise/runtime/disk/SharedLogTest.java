@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.Damage;
+import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.codec.Encoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -21,6 +23,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +65,29 @@ class SharedLogTest {
       torn += kept == 5 ? 1 : 0;
     }
     assertThat(torn).isGreaterThan(50);
+  }
+
+  @Test
+  void onlyALogThatHasTheLastSyncEndsWithItsStamp() throws IOException {
+    var last = new AtomicLong();
+    NavigableMap<Path, byte[]> snapshot;
+    try (var log = (SharedLog) open()) {
+      log.onBlockSynced(last::set);
+      snapshot = image();
+      log.disk(OWNER, _ -> {}).write(new Script(OWNER, 0).next());
+      log.awaitSync();
+      assertThat(last.get()).as("it is told before any waiter").isNotZero();
+    }
+    try (var log = (SharedLog) open()) {
+      assertThat(log.endedWith(last.get())).isTrue();
+    }
+
+    restore(snapshot);
+    follow(1, 1);
+
+    try (var log = (SharedLog) open()) {
+      assertThat(log.endedWith(last.get())).as("a log as long, of another history").isFalse();
+    }
   }
 
   /** Any sector of the block may not have landed, and nor may the file's new length. */
@@ -195,6 +221,46 @@ class SharedLogTest {
     assertThat(first).doesNotExist();
     assertThat(image().values()).allMatch(file -> file.length <= 2 * SEGMENT_BYTES);
     assertThat(follow(0, 1)).isEqualTo(written);
+  }
+
+  @Test
+  void aLogThatShrinksKeepsItsFilesAndUsesThemAgainWithoutTheirOldBlocks() throws IOException {
+    var segments = new SegmentFiles(folder, StoreKind.LOG);
+    segments.recover((_, _) -> {});
+    for (int i = 0; i < 30; i++) {
+      append(segments, "old");
+      segments.extend();
+    }
+    for (int i = 0; i < 20; i++) {
+      segments.retireOldest();
+    }
+    assertThat(files()).hasSize(31);
+    for (int i = 0; i < 20; i++) {
+      segments.extend();
+    }
+    assertThat(files()).hasSize(31).allMatch(file -> file.toString().endsWith(".log"));
+
+    while (segments.oldest() != segments.newest()) {
+      segments.retireOldest();
+    }
+    assertThat(files()).as("a small log keeps few spares").hasSize(5);
+    segments.extend();
+    append(segments, "new");
+    segments.close();
+    try (DiskStore store = open()) {
+      assertThat(store.disk("old", _ -> {}).get(Bytes.EMPTY)).isNull();
+      assertThat(store.disk("new", _ -> {}).get(Bytes.EMPTY)).isEqualTo("new");
+    }
+  }
+
+  private static void append(SegmentFiles segments, String owner) throws IOException {
+    Encoder encoder = Codec.of(List.of(), List.of()).newEncoder();
+    int length = encoder.encode(owner);
+    LogRecordFormat edits = new LogIndex(owner).newEdits();
+    edits.put(Bytes.EMPTY, encoder.array(), length);
+    var block = new LogBlock(new byte[PAGE_BYTES]);
+    edits.appendTo(block);
+    block.writeTo(segments.newest(), segments.oldest().sequence());
   }
 
   @Test

@@ -106,12 +106,32 @@ class SpaceReclaimerTest {
     try (RocksStore store = openWithLargeBuffers()) {
       List.of(300, 100, 200).forEach(rows -> fill(store.disk("of " + rows, _ -> {}), rows));
       store.awaitSync();
-      assertThat(store.bytesForMerges()).isBetween(500L * ROW_BYTES, 520L * ROW_BYTES);
+      assertThat(store.space("").mergeBytes()).isBetween(500L * ROW_BYTES, 520L * ROW_BYTES);
 
       Files.write(folder.resolve("999999.sst"), new byte[150 * ROW_BYTES]);
-      assertThat(store.bytesForMerges())
+      assertThat(store.space("").mergeBytes())
           .as("once a merge has written some")
           .isBetween(350L * ROW_BYTES, 370L * ROW_BYTES);
+    }
+  }
+
+  /** B515. */
+  @Test
+  void rowsThatWereReplacedOneByOneGiveTheirSpaceBackOnRequest() throws Exception {
+    try (RocksStore store = openWithLargeBuffers()) {
+      Disk disk = fill(store.disk("table/7", _ -> {}), 300);
+      store.awaitSync();
+      LongStream.range(10, 300).forEach(row -> disk.put(Bytes.ofLong(row), 0L));
+      assertThat(store.space("table/").bytesByName().get("7")).isGreaterThan(300L * ROW_BYTES);
+
+      store.reclaim();
+
+      Instant deadline = Instant.now().plusSeconds(60);
+      while (bytesInTables() > 20L * ROW_BYTES && Instant.now().isBefore(deadline)) {
+        Thread.sleep(10);
+      }
+      assertThat(bytesInTables()).isLessThan(20L * ROW_BYTES);
+      assertThat(disk.scan(Bytes.EMPTY, BEYOND_EVERY_KEY, 1_000)).hasSize(300);
     }
   }
 

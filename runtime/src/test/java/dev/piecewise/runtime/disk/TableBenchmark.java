@@ -133,11 +133,13 @@ final class TableBenchmark {
     if (replica % 3 == 0) {
       rows.forEach(row -> timed(() -> disks.get(replica).get(row.key())));
     }
-    Bytes seat = Bytes.of("u").concat(Bytes.ofLong(random.nextInt(4)));
+    Bytes preparedRow = Bytes.of("u").concat(Bytes.ofLong(random.nextInt(4)));
     Bytes vote = vote(applied / APPLIED_PER_SECOND, applied);
-    write(replica, List.of(new Disk.Put(vote, filler(0, 14)), new Disk.Put(seat, filler(0, 130))));
+    write(
+        replica,
+        List.of(new Disk.Put(vote, filler(0, 14)), new Disk.Put(preparedRow, filler(0, 130))));
     var decision = new ArrayList<Disk.Change>(rows);
-    decision.add(new Disk.Delete(seat));
+    decision.add(new Disk.Delete(preparedRow));
     write(replica, decision);
     if (applied >= saveAt[replica]) {
       saveAt[replica] = nextSave();

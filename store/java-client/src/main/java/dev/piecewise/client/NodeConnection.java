@@ -35,6 +35,8 @@ record NodeConnection(StatefulRedisConnection<String, String> socket, ClusterIde
     static final Keyword TXN = new Keyword("TXN");
     static final Keyword MGET = new Keyword("MGET");
     static final Keyword SCAN = new Keyword("SCAN");
+    static final Keyword XRANGE = new Keyword("XRANGE");
+    static final Keyword XREVRANGE = new Keyword("XREVRANGE");
     static final Keyword NODES = new Keyword("NODES");
     static final Keyword PIECEWISE = new Keyword("PIECEWISE");
 

@@ -170,6 +170,11 @@ public final class PiecewiseClient implements AutoCloseable {
     return get(List.of(key)).getFirst();
   }
 
+  /** The entries that {@link Transaction#addEntry} has added to a stream. */
+  public History history(String stream) {
+    return new History(stream, this::read);
+  }
+
   /** The first keys that begin with a prefix, in order. It must hold a whole {@code {hash tag}}. */
   public List<String> keys(String prefix, int limit) {
     if (!prefix.matches("(?s)[^{]*\\{[^}]+}.*") || limit < 1) {

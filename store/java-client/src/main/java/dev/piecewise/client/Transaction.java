@@ -68,6 +68,39 @@ public record Transaction(String id, List<List<String>> ops) {
     return then("ADDMIN", key, Long.toString(delta), Long.toString(floor));
   }
 
+  /**
+   * Adds a line to a {@link History}, with the balance that the operations so far leave in a key of
+   * the same hash tag. Declines if that key holds no integer, or the stream's name holds a string.
+   */
+  public Transaction addEntry(String stream, String balanceKey, String text) {
+    return then("XADD", stream, balanceKey, text);
+  }
+
+  /** The same for a line without a balance. */
+  public Transaction addEntry(String stream, String text) {
+    return addEntry(stream, "", text);
+  }
+
+  /** Deletes a key at a time, or moves the time of a hold. Declines if the key is absent. */
+  public Transaction expireAt(String key, Instant time) {
+    return then("EXPIREAT", key, Long.toString(time.toEpochMilli()));
+  }
+
+  /**
+   * Makes a key a hold: at that time it is deleted, and what is left of its number is added to a
+   * key of the same hash tag. Declines if it is absent, or if either key holds no integer.
+   *
+   * @param time {@link Instant#EPOCH} voids the hold: its money is back when the commit returns
+   */
+  public Transaction returnAt(String hold, Instant time, String to) {
+    return then("RETURNAT", hold, Long.toString(time.toEpochMilli()), to);
+  }
+
+  /** The same, with a line in a {@link History} if any money goes back. */
+  public Transaction returnAt(String hold, Instant time, String to, String stream, String text) {
+    return then("RETURNAT", hold, Long.toString(time.toEpochMilli()), to, "ENTRY", stream, text);
+  }
+
   /** Declines unless the key has this value. */
   public Transaction ifEquals(String key, String value) {
     return then("IFEQ", key, value);

@@ -10,7 +10,7 @@ enum Component {
   PARTICIPANT("participant"),
   COORDINATOR("coordinator"),
   PLACEMENT("placement"),
-  CONNECTION("server/connection");
+  CONNECTION("frontend/connection");
 
   private final String folder;
 

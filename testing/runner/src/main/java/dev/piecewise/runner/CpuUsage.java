@@ -17,9 +17,15 @@ import java.util.stream.Stream;
  * @param ran with the threads and processes that have ended
  * @param waited for a core, by each living thread. Linux keeps that of no other
  * @param stolen from the tree's cores, by a hypervisor
+ * @param idle of the tree's cores
  */
-record CpuUsage(double clock, double ran, Map<String, Double> waited, double stolen) {
+record CpuUsage(double clock, double ran, Map<String, Double> waited, double stolen, double idle) {
   private static final double TICKS_IN_A_SECOND = 100;
+
+  /** Of a core's line in proc_stat(5). */
+  private static final int IDLE_FIELD = 4;
+
+  private static final int STEAL_FIELD = 8;
 
   /** Throws if a process ends meanwhile, since its parent may or may not have shown its time. */
   static CpuUsage of(ProcessHandle root, List<Integer> cores) throws IOException {
@@ -30,7 +36,8 @@ record CpuUsage(double clock, double ran, Map<String, Double> waited, double sto
     for (String folder : folders) {
       ran += ranWithReapedChildren(Path.of(folder, "stat"));
     }
-    double stolen = stolenFrom(cores);
+    double stolen = timeOf(cores, STEAL_FIELD);
+    double idle = timeOf(cores, IDLE_FIELD);
     var waited = new HashMap<String, Double>();
     for (String folder : folders) {
       File[] threads = new File(folder, "task").listFiles();
@@ -43,7 +50,7 @@ record CpuUsage(double clock, double ran, Map<String, Double> waited, double sto
         }
       }
     }
-    return new CpuUsage(clock, ran, waited, stolen);
+    return new CpuUsage(clock, ran, waited, stolen, idle);
   }
 
   double waitedSince(CpuUsage earlier) {
@@ -59,12 +66,12 @@ record CpuUsage(double clock, double ran, Map<String, Double> waited, double sto
     return Arrays.stream(afterTheName, 11, 15).mapToLong(Long::parseLong).sum() / TICKS_IN_A_SECOND;
   }
 
-  private static double stolenFrom(List<Integer> cores) throws IOException {
+  private static double timeOf(List<Integer> cores, int field) throws IOException {
     List<String> names = cores.stream().map(core -> "cpu" + core).toList();
     return Files.readAllLines(Path.of("/proc/stat")).stream()
         .map(line -> line.split(" ", -1))
         .filter(fields -> names.contains(fields[0]))
-        .mapToDouble(fields -> Long.parseLong(fields[8]) / TICKS_IN_A_SECOND)
+        .mapToDouble(fields -> Long.parseLong(fields[field]) / TICKS_IN_A_SECOND)
         .sum();
   }
 }

@@ -7,7 +7,7 @@ import java.util.Map;
 
 /** Puts tests into jobs: long enough to repay a JVM's start, and short enough to end together. */
 record Packer(List<Needs.Rule> rules, Times times) {
-  private static final Cost OF_A_NEW_CLUSTER = new Cost(60, 60, 7_000);
+  private static final Cost OF_A_NEW_CLUSTER = new Cost(60, 40, 4_000);
   private static final Cost OF_A_NEW_BATCH_TEST = new Cost(5, 15, 4_000);
   private static final Cost OF_A_NEW_UNIT_TEST = new Cost(1, 1, 2_000);
   private static final double SHORTEST_JOB_SECONDS = 10;
@@ -28,7 +28,7 @@ record Packer(List<Needs.Rule> rules, Times times) {
     if (needs.batch()) {
       return OF_A_NEW_BATCH_TEST;
     }
-    return needs.cores() < Needs.OF_A_CLUSTER.cores() ? OF_A_NEW_UNIT_TEST : OF_A_NEW_CLUSTER;
+    return needs.isCluster() ? OF_A_NEW_CLUSTER : OF_A_NEW_UNIT_TEST;
   }
 
   List<Job> pack(List<Case> tests, int cores) {

@@ -124,6 +124,7 @@ public final class Runner implements Callable<Integer> {
                   all.size() - chosen.size(), quick ? "" : " For a short run, give --quick."));
     }
     report.say("Logs: " + folders.logs());
+    new ShortLivedJvms(root).prepareFor(jobs, sandbox, folders).ifPresent(report::say);
     new Run(root, folders, sandbox, report).all(machine, jobs);
     if (RunFolders.isEmpty(folders.scratch())) {
       Files.delete(folders.scratch());

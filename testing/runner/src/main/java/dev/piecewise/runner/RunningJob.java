@@ -53,9 +53,7 @@ final class RunningJob {
     boolean isJunit = first() instanceof Case.Test;
     ledger = new Ledger(isJunit ? slot.job().cases() : List.of(), splitMethods);
     process = builder(sandbox).redirectOutput(places.log().toFile()).start();
-    if (isJunit
-        && slot.job().needs().cores() >= Needs.OF_A_CLUSTER.cores()
-        && !slot.job().needs().batch()) {
+    if (isJunit && slot.job().needs().isWatchedForStarvation()) {
       Thread.ofPlatform().daemon().start(() -> starvation.watch(process));
     }
   }
@@ -66,18 +64,15 @@ final class RunningJob {
 
   private ProcessBuilder builder(Sandbox sandbox) throws IOException {
     Path folder = places.temporary();
-    var environment =
-        new HashMap<>(
-            Map.of(
-                "TMPDIR",
-                folder.toString(),
-                "XDG_STATE_HOME",
-                places.scratch().resolve("state").toString()));
+    var environment = new HashMap<>(Map.of("TMPDIR", folder.toString()));
     List<String> command =
         switch (first()) {
           case Case.Test test -> {
             folder = test.module().folder();
             environment.putAll(test.module().environment());
+            if (slot.job().needs().hasShortLivedJvms()) {
+              environment.putAll(new ShortLivedJvms(places.root()).environment());
+            }
             yield worker(test.module());
           }
           case Case.Script script -> script.command();
@@ -104,12 +99,16 @@ final class RunningJob {
                 .toList());
     Needs needs = slot.job().needs();
     int cores = Math.min(needs.cores(), slot.allowed().size());
-    List<String> options =
-        List.of(
-            "-XX:ActiveProcessorCount=" + (cores < needs.cores() ? cores : needs.processors()),
-            "-XX:ParallelGCThreads=" + cores,
-            "-XX:CICompilerCount=3",
-            "-Djava.io.tmpdir=" + places.temporary());
+    var options =
+        new ArrayList<String>(
+            List.of(
+                "-XX:ActiveProcessorCount=" + (cores < needs.cores() ? cores : needs.processors()),
+                "-XX:ParallelGCThreads=" + cores,
+                "-XX:CICompilerCount=3",
+                "-Djava.io.tmpdir=" + places.temporary()));
+    if (needs.hasShortLivedJvms()) {
+      options.addAll(new ShortLivedJvms(places.root()).workerOptions());
+    }
     return module.java(options, Worker.class, ids, places.events());
   }
 

@@ -21,6 +21,10 @@ record Sandbox(List<String> unshare) {
   private static final String OWN_JVM_COUNTERS =
       "mkdir -p /tmp/hsperfdata_root && mount -t tmpfs -o mode=755 none /tmp/hsperfdata_root && ";
 
+  /** Each node leaves a small file there. */
+  private static final String OWN_RUN_FILES =
+      "{ mount -t tmpfs none /dev/shm 2>/dev/null || true; } && ";
+
   /** Linux shares a core between sessions first, and heeds a thread's priority only within one. */
   private static final String YIELD =
       "for _ in 1 2 3 4 5; do echo 19 >/proc/self/autogroup && break; sleep 0.1; done 2>/dev/null;"
@@ -54,7 +58,7 @@ record Sandbox(List<String> unshare) {
           List.of("taskset", "-c", cores.stream().map(String::valueOf).collect(joining(","))));
     }
     words.addAll(unshare);
-    String setUp = (yields ? YIELD : "") + (isolates() ? OWN_JVM_COUNTERS : "");
+    String setUp = (yields ? YIELD : "") + (isolates() ? OWN_JVM_COUNTERS + OWN_RUN_FILES : "");
     if (isolates() && !network) {
       words.add("--net");
       setUp += "ip link set lo up && ";

@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
  * cluster does nothing wrong, and would pass if it did nothing at all.
  *
  * <p>A job that overloads its own cores has threads that wait for one too, but then it is using
- * them. So a job is starved while its threads wait and yet it gets little of its cores.
+ * them. On a virtual machine, threads also wait for an idle core to wake, which nobody has taken.
+ * So a job is starved while its threads wait and yet little of its cores is its own or idle.
  */
 final class StarvationDetector {
   /** Less than the shortest such watch, which is of five seconds. */
@@ -75,6 +76,6 @@ final class StarvationDetector {
   private boolean isStarvedBetween(CpuUsage earlier, CpuUsage later) {
     double available = cores.size() * (later.clock() - earlier.clock());
     return later.waitedSince(earlier) > available
-        && later.ran() - earlier.ran() < LEAST_SHARE * available;
+        && later.ran() - earlier.ran() + later.idle() - earlier.idle() < LEAST_SHARE * available;
   }
 }

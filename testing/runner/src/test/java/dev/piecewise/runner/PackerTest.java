@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class PackerTest {
   private static final List<Needs.Rule> RULES =
-      List.of(Needs.Rule.parse("store cores=2"), Needs.Rule.parse("*ChecksTest batch"));
+      List.of(Needs.Rule.parse("store processors=4"), Needs.Rule.parse("*ChecksTest batch"));
 
   static Case.Test test(String module, String owner, String method, boolean sharesState) {
     String id = "[class:%s]/[method:%s]".formatted(owner, method);

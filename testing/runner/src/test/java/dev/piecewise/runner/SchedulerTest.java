@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,8 +97,7 @@ class SchedulerTest {
   }
 
   private static Job job(int cores, double seconds) {
-    return new Job(
-        List.of(), new Needs(cores, cores, false, false, false), new Cost(seconds, 1, 1000));
+    return new Job(List.of(), new Needs(cores, cores, Set.of()), new Cost(seconds, 1, 1000));
   }
 
   @Test

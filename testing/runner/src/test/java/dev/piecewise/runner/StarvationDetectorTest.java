@@ -15,16 +15,17 @@ class StarvationDetectorTest {
 
   @ParameterizedTest
   @CsvSource({
-    "idle, 0.1, 0, 60, false",
-    "overloaded by itself, 3, 20, 60, false",
-    "crowded out for a moment, 0.2, 9, 3, false",
-    "crowded out, 0.2, 9, 5, true"
+    "idle, 0.1, 0, 2.9, 60, false",
+    "overloaded by itself, 3, 20, 0, 60, false",
+    "crowded out for a moment, 0.2, 9, 0, 3, false",
+    "on cores that are slow to wake, 0.9, 4, 1, 60, false",
+    "crowded out, 0.2, 9, 0, 5, true"
   })
   void onlyAJobThatWaitsAndGetsLittleIsStarved(
-      String what, double running, double waiting, int seconds, boolean starved) {
+      String what, double running, double waiting, double idle, int seconds, boolean starved) {
     var detector = new StarvationDetector(CORES);
     for (int now = 0; now <= seconds; now++) {
-      detector.add(new CpuUsage(now, running * now, Map.of("1", waiting * now), 0));
+      detector.add(new CpuUsage(now, running * now, Map.of("1", waiting * now), 0, idle * now));
     }
     assertThat(detector.finding().isPresent()).as(what).isEqualTo(starved);
   }
@@ -32,9 +33,9 @@ class StarvationDetectorTest {
   @Test
   void theFindingSaysWhoTookTheCoresAndOutlastsTheStarvation() {
     var detector = new StarvationDetector(CORES);
-    detector.add(new CpuUsage(100, 50, Map.of("1", 0.0), 7));
-    detector.add(new CpuUsage(105, 51, Map.of("1", 45.0), 17));
-    detector.add(new CpuUsage(110, 66, Map.of("1", 45.0), 17));
+    detector.add(new CpuUsage(100, 50, Map.of("1", 0.0), 7, 0));
+    detector.add(new CpuUsage(105, 51, Map.of("1", 45.0), 17, 0));
+    detector.add(new CpuUsage(110, 66, Map.of("1", 45.0), 17, 0));
 
     assertThat(detector.finding().orElseThrow())
         .contains("only %.1f of its 3".formatted(0.2), "hypervisor took %.1f".formatted(2.0));

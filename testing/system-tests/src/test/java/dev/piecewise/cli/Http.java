@@ -1,6 +1,6 @@
 package dev.piecewise.cli;
 
-import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.node.Address;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

@@ -7,16 +7,22 @@ import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.admin.ClusterFolder;
 import dev.piecewise.store.admin.Exit;
 import dev.piecewise.store.admin.LocalCluster;
+import dev.piecewise.store.admin.LocalWitnesses;
 import dev.piecewise.store.admin.Operators;
 import dev.piecewise.store.admin.Ports;
 import dev.piecewise.store.admin.Status;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Cluster;
-import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.identity.RunFile;
+import dev.piecewise.store.node.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -24,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * A real local cluster on free ports, a process for each node, and the faults to put it through.
@@ -87,8 +94,31 @@ public final class TestCluster implements AutoCloseable {
     return cluster.folder().data(node);
   }
 
-  public Path witness() {
-    return cluster.folder().witness();
+  public Path witnessData(int witness) {
+    return cluster.folder().witnessData(witness);
+  }
+
+  /** As the folder describes them now. */
+  public LocalWitnesses witnesses() {
+    return LocalCluster.in(cluster.folder()).witnesses();
+  }
+
+  public void startWitness(int witness) {
+    run("start", "witness-" + witness).succeeds();
+  }
+
+  /** {@code kill -9}. The next {@link #start} of a node revives it. */
+  public void killWitness(int witness) {
+    uninterrupted(() -> cluster.witnesses().kill(List.of(witness)));
+  }
+
+  /** Unlike a dead one, it stays out when a node is started. */
+  public void pauseWitness(int witness) {
+    signal("STOP", cluster.witnesses().process(witness).orElseThrow().pid());
+  }
+
+  public void resumeWitness(int witness) {
+    signal("CONT", cluster.witnesses().process(witness).orElseThrow().pid());
   }
 
   /** For the nodes that the cluster was founded with. */
@@ -124,9 +154,41 @@ public final class TestCluster implements AutoCloseable {
   /** How often the machines of these running nodes have taken a named branch. */
   public long marks(String name, Integer... nodes) {
     var reports = cluster.survey().reports();
+    for (var end = Instant.now().plus(PATIENCE);
+        !reports.keySet().containsAll(List.of(nodes)) && Instant.now().isBefore(end); ) {
+      reports = cluster.survey().reports();
+    }
+    assertThat(reports).as("the nodes that answer").containsKeys(nodes);
     return Arrays.stream(nodes)
-        .mapToLong(id -> reports.get(id).marks().getOrDefault(name, 0L))
+        .map(reports::get)
+        .mapToLong(report -> report.marks().getOrDefault(name, 0L))
         .sum();
+  }
+
+  /** Returns once each of these nodes has taken that branch. */
+  public void awaitMark(String name, Integer... nodes) {
+    await(name, _ -> Arrays.stream(nodes).allMatch(node -> marks(name, node) > 0));
+  }
+
+  /**
+   * Returns the first run of {@code status} whose output has a match for each of these patterns.
+   */
+  public Verb awaitStatusText(String... patterns) {
+    var last = new AtomicReference<Verb>();
+    await(
+        "status says " + List.of(patterns),
+        _ -> {
+          last.set(run("status"));
+          String text = last.get().out();
+          return Arrays.stream(patterns).allMatch(it -> Pattern.compile(it).matcher(text).find());
+        });
+    return last.get();
+  }
+
+  public void awaitMetric(int node, String name, double value) {
+    await(
+        "%s is %s on node %d".formatted(name, value, node),
+        _ -> Http.get(http(node), "/metrics").metric(name) == value);
   }
 
   /** Runs a verb on this cluster's folder. */
@@ -138,13 +200,39 @@ public final class TestCluster implements AutoCloseable {
     run("start", node).succeeds();
   }
 
-  /** {@code kill -9}. */
-  public void kill(int node) {
+  /** {@code kill -9}, after which the next start is proved. */
+  public void killProcess(int node) {
     uninterrupted(() -> cluster.kill(List.of(node)));
   }
 
+  /** The same, but the next start is not proved. */
+  public void kill(int node) {
+    killProcess(node);
+    spoilProof(data(node));
+  }
+
+  /** As a reboot does, but without its wait for the lease: the run file names no sync any more. */
+  public static void spoilProof(Path data) {
+    try (var file = FileChannel.open(RunFile.pathFor(data), StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.allocate(Long.BYTES), 0);
+    } catch (NoSuchFileException _) {
+      // Then there is no proof.
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Leaves the witnesses running. The next starts are not proved. */
+  public void killNodes() {
+    List<Integer> nodes = everyNode();
+    uninterrupted(() -> cluster.kill(nodes));
+    nodes.forEach(node -> spoilProof(data(node)));
+  }
+
+  /** The nodes, and then the witnesses. */
   public void killAll() {
-    uninterrupted(() -> cluster.kill(everyNode()));
+    killNodes();
+    uninterrupted(() -> cluster.witnesses().killAll());
   }
 
   /** With those that were added later, unless the folder has been deleted. */
@@ -215,6 +303,14 @@ public final class TestCluster implements AutoCloseable {
                 .allMatch(node -> node.replicas().size() == status.heldBy(node.id())));
   }
 
+  /** A status that is read while a lead changes hands names no leader. */
+  public int awaitLeader(int shard) {
+    return await("shard " + shard + " has a leader", it -> it.shards().get(shard).leader() != null)
+        .shards()
+        .get(shard)
+        .leader();
+  }
+
   public void awaitHealthy() {
     await("every replica counts", Status::allHealthy);
   }
@@ -256,6 +352,10 @@ public final class TestCluster implements AutoCloseable {
       if (Files.exists(log)) {
         uninterrupted(() -> logs.append(log).append(":\n").append(Files.readString(log)));
       }
+    }
+    for (int witness = 0; Files.exists(cluster.folder().witnessLog(witness)); witness++) {
+      Path log = cluster.folder().witnessLog(witness);
+      uninterrupted(() -> logs.append(log).append(":\n").append(Files.readString(log)));
     }
     return logs.toString();
   }

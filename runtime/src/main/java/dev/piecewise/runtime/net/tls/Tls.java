@@ -91,7 +91,7 @@ public final class Tls {
   }
 
   /** Among this node's chain and the authority that lasts longest, as they are in use. */
-  synchronized X509Certificate firstToExpire() {
+  public synchronized X509Certificate firstToExpire() {
     Comparator<X509Certificate> byEnd = Comparator.comparing(X509Certificate::getNotAfter);
     var needed = new ArrayList<>(files.get(1).certificates());
     needed.add(Collections.max(files.getFirst().certificates(), byEnd));

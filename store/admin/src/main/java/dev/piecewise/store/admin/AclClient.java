@@ -1,11 +1,13 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.acl.AclReport;
-import dev.piecewise.store.server.acl.AclReport.State;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.frontend.acl.AclReport;
+import dev.piecewise.store.frontend.acl.AclReport.State;
+import dev.piecewise.store.frontend.acl.AclService;
+import dev.piecewise.store.frontend.acl.GuardList;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -39,7 +41,23 @@ final class AclClient {
 
   /** Ends the verb unless it is {@code DONE} or {@code UNWITNESSED}. */
   AclReport run(List<String> words) throws InterruptedException {
-    boolean changes = words.getFirst().matches("(?i)SETUSER|DELUSER");
+    if (words.getFirst().equals(AclService.GUARD)) {
+      throw mistake("guards have a subcommand of their own: see guard --help");
+    }
+    return run(words, words.getFirst().matches("(?i)SETUSER|DELUSER"));
+  }
+
+  /** The same for a guard. */
+  AclReport setGuard(String pattern, boolean guarded) throws InterruptedException {
+    return run(List.of(AclService.GUARD, guarded ? "ADD" : "REMOVE", pattern), true);
+  }
+
+  GuardList guards() throws InterruptedException {
+    List<String> lines = run(List.of(AclService.GUARD, "LIST"), false).lines();
+    return new GuardList(Long.parseLong(lines.getFirst()), lines.subList(1, lines.size()));
+  }
+
+  private AclReport run(List<String> words, boolean changes) throws InterruptedException {
     Instant deadline = Instant.now().plus(LIMIT);
     AclReport report;
     do {

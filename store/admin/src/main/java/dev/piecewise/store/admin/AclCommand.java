@@ -2,8 +2,8 @@ package dev.piecewise.store.admin;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.piecewise.store.server.acl.AclReport;
-import dev.piecewise.store.server.acl.UserAdmin;
+import dev.piecewise.store.frontend.acl.AclReport;
+import dev.piecewise.store.frontend.acl.UserAdmin;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.LineNumberReader;

@@ -1,6 +1,6 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

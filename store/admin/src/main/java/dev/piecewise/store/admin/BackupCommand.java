@@ -1,22 +1,24 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.ClusterSecret;
+import dev.piecewise.store.backup.BackupFolder;
+import dev.piecewise.store.backup.BackupManifest;
+import dev.piecewise.store.backup.BackupProtocol;
+import dev.piecewise.store.backup.BackupSpool;
+import dev.piecewise.store.backup.BackupWriter;
+import dev.piecewise.store.backup.SubscriptionLost;
 import dev.piecewise.store.contracts.backup.Backup;
-import dev.piecewise.store.server.backup.BackupFolder;
-import dev.piecewise.store.server.backup.BackupManifest;
-import dev.piecewise.store.server.backup.BackupProtocol;
-import dev.piecewise.store.server.backup.BackupSpool;
-import dev.piecewise.store.server.backup.BackupWriter;
-import dev.piecewise.store.server.backup.SubscriptionLost;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.TopologyReport;
+import dev.piecewise.store.frontend.acl.GuardList;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.TopologyReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -45,6 +47,7 @@ public final class BackupCommand implements Callable<Integer> {
   private final AtomicReference<String> news = new AtomicReference<>("Waiting for every shard.");
 
   private LoginSurvey logins;
+  private GuardSurvey guards;
 
   @Spec private CommandSpec spec;
 
@@ -89,6 +92,7 @@ public final class BackupCommand implements Callable<Integer> {
       throw new Exit(Exit.FAILED, "no node answers, and a backup needs a serving cluster.");
     }
     logins = new LoginSurvey(cluster, secret);
+    guards = new GuardSurvey(cluster, secret);
     try (var _ = new InterruptOnShutdown();
         var writer = occupy();
         var _ = new Progress(spec.commandLine().getErr(), () -> Optional.of(news.get()));
@@ -133,6 +137,7 @@ public final class BackupCommand implements Callable<Integer> {
   private BackupFolder tryToCopy(ClusterConfig config, BackupRouter router, BackupWriter writer)
       throws IOException, InterruptedException {
     Optional<Boolean> neededLogins = logins.needsLogins();
+    Optional<GuardList> guardsBefore = guards.latest();
     Instant began = Instant.now();
     List<Integer> firstSlots =
         router.topology().shards().stream().map(TopologyReport.Shard::first).toList();
@@ -154,6 +159,10 @@ public final class BackupCommand implements Callable<Integer> {
             Stream.concat(neededLogins.stream(), logins.needsLogins().stream())
                 .reduce(Boolean::logicalOr)
                 .orElse(null),
+            Stream.concat(guardsBefore.stream(), guards.latest().stream())
+                .max(Comparator.comparingLong(GuardList::epoch))
+                .orElseThrow(() -> failure("no node could tell the cluster's guards"))
+                .patterns(),
             spool.merge()));
   }
 

@@ -4,8 +4,8 @@ import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.contracts.backup.Backup;
-import dev.piecewise.store.server.node.BackupRelay;
-import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.node.BackupRelay;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -56,7 +56,13 @@ final class BackupConnections implements AutoCloseable {
 
   /** Sends the command for a query. Empty if the node gives no reply to it now. */
   Optional<Backup.Reply> ask(List<String> command, Backup.Query query) throws InterruptedException {
-    int rows = query instanceof Backup.ReadPage page ? page.rows() : 0;
+    int rows =
+        switch (query) {
+          case Backup.ReadPage page -> page.rows();
+          // Most slots have few. What they turn out to have is charged afterwards.
+          case Backup.ReadEntries _ -> 1;
+          default -> 0;
+        };
     Semaphore turn =
         turns.computeIfAbsent(
             query.getClass(),
@@ -72,9 +78,11 @@ final class BackupConnections implements AutoCloseable {
       String answer = call(command);
       Optional<Backup.Reply> reply = BackupRelay.replyIn(answer);
       int read =
-          reply.map(Backup.Reply::answer).orElse(null) instanceof Backup.Page page
-              ? page.rows().size()
-              : 0;
+          switch (reply.map(Backup.Reply::answer).orElse(null)) {
+            case Backup.Page page -> page.rows().size();
+            case Backup.Entries entries -> entries.rows().size();
+            case null, default -> 0;
+          };
       // The last page of a shard is short, but so is one of deleted keys, which costs as much as
       // any.
       int charged = Math.max(Math.max(read, rows / 4), answer.length() / ROW_BYTES);

@@ -1,7 +1,7 @@
 package dev.piecewise.store.admin;
 
 import dev.piecewise.runtime.disk.DurableFiles;
-import dev.piecewise.store.server.backup.BackupFolder;
+import dev.piecewise.store.backup.BackupFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;

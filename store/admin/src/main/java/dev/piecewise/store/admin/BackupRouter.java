@@ -2,11 +2,11 @@ package dev.piecewise.store.admin;
 
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.contracts.backup.Backup;
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.BackupRelay;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.TlsFiles;
-import dev.piecewise.store.server.node.TopologyReport;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.BackupRelay;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.TlsFiles;
+import dev.piecewise.store.node.TopologyReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -91,9 +91,9 @@ final class BackupRouter implements AutoCloseable {
     topology.shards().stream()
         .filter(shard -> shard.id() == owner)
         .forEach(shard -> replicas.addAll(leaderFirst(owner, shard.replicas())));
-    topology.guests().stream()
-        .filter(guest -> guest.group() == owner)
-        .forEach(guest -> replicas.add(new Replica(owner, guest.node())));
+    topology.joiners().stream()
+        .filter(joiner -> joiner.group() == owner)
+        .forEach(joiner -> replicas.add(new Replica(owner, joiner.node())));
     topology.children().stream()
         .filter(child -> child.parent() == owner && child.first() <= slot)
         .forEach(child -> replicas.addAll(leaderFirst(child.id(), child.replicas())));

@@ -1,10 +1,10 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.store.backup.BackupProtocol;
+import dev.piecewise.store.backup.BackupProtocol.Call;
+import dev.piecewise.store.backup.BackupSink;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.shard.ScanCursors;
-import dev.piecewise.store.server.backup.BackupProtocol;
-import dev.piecewise.store.server.backup.BackupProtocol.Call;
-import dev.piecewise.store.server.backup.BackupSink;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.node.ChangeReport;
-import dev.piecewise.store.server.node.Json;
+import dev.piecewise.runtime.codec.Json;
+import dev.piecewise.store.node.ChangeReport;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,13 +1,10 @@
 package dev.piecewise.store.admin;
 
 import dev.piecewise.runtime.disk.DurableFiles;
-import dev.piecewise.store.server.node.BulkLoader;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.KeySource;
-import dev.piecewise.store.server.node.StoreNode;
-import dev.piecewise.store.server.witness.WitnessFolder;
-import dev.piecewise.store.server.witness.WitnessLocation;
-import dev.piecewise.store.server.witness.WitnessTaken;
+import dev.piecewise.store.backup.KeySource;
+import dev.piecewise.store.node.BulkLoader;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.StoreNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -19,7 +16,7 @@ import java.util.stream.IntStream;
 
 /**
  * The folder of a local cluster: {@code cluster.json}, the {@code secret} unless another is given,
- * the {@code witness}, and for each node a data folder, a log and a pid file.
+ * and for each node and each witness a data folder, a log and a pid file.
  *
  * <p>A cluster exists exactly when {@code cluster.json} does, and no node runs before. That file
  * begins as {@code founding.json} and is renamed once every node's folder is ready. So a leftover
@@ -29,9 +26,6 @@ import java.util.stream.IntStream;
 public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
   /** How the name of a cluster begins that was founded from a backup. */
   static final String RESTORED = "restored-";
-
-  /** As a node spells it, from its data folder. */
-  private static final String WITNESS = "../witness";
 
   public ClusterFolder {
     path = realPath(path.toAbsolutePath().normalize());
@@ -54,15 +48,21 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
     return path.resolve("node-" + node);
   }
 
-  /** The witness that the cluster was founded with. */
-  public Path witness() {
-    return data(0).resolve(WITNESS).normalize();
+  public Path witnessData(int witness) {
+    return path.resolve("witness-" + witness);
   }
 
-  /** How the nodes are to spell a witness. One within this folder moves with it. */
-  String locationOf(Path witness) {
-    Path real = realPath(witness);
-    return (real.startsWith(path) ? data(0).relativize(real) : witness).toString();
+  public Path witnessLog(int witness) {
+    return path.resolve("witness-" + witness + ".log");
+  }
+
+  Path witnessPidFile(int witness) {
+    return path.resolve("witness-" + witness + ".pid");
+  }
+
+  /** As release 0.2.0 and the one before it gave to a local cluster. */
+  boolean hasHadWitnessFolder() {
+    return Files.exists(path.resolve("had-witness")) || Files.exists(path.resolve("witness"));
   }
 
   public Path log(int node) {
@@ -154,24 +154,19 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
       for (int node = 0; node < Folders.readConfig(intent).nodes().size(); node++) {
         Folders.erase(data(node));
       }
-      Folders.erase(witness());
+      Folders.erase(path.resolve("witness"));
     }
-    try (var strays = Files.newDirectoryStream(path, "node-*")) {
+    try (var strays = Files.newDirectoryStream(path, "{node-*,witness,witness-*}")) {
       if (strays.iterator().hasNext()) {
         throw new Exit(
             Exit.BAD_INPUT,
-            path + " holds nodes but no cluster.json: put that back, or choose another folder.");
+            path
+                + " holds nodes or witnesses but no cluster.json: put that back, or choose another"
+                + " folder.");
       }
     }
-    try {
-      WitnessFolder.prepare(witness());
-    } catch (WitnessTaken _) {
-      throw new Exit(
-          Exit.BAD_INPUT,
-          path + " holds a witness but no cluster.json: put that back, or choose another folder.");
-    }
     Folders.writeConfig(intent, config);
-    claimWitness(config);
+    new FirstWitnesses(this).expect();
     Path scratch = path.resolve(BulkLoader.SCRATCH);
     Folders.erase(scratch);
     try (BulkLoader bulkLoader =
@@ -179,48 +174,8 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
       IntStream.range(0, config.nodes().size())
           .parallel()
           .forEach(
-              node ->
-                  StoreNode.found(
-                      config, node, data(node), WITNESS, Optional.ofNullable(bulkLoader)));
+              node -> StoreNode.found(config, node, data(node), Optional.ofNullable(bulkLoader)));
     }
     Folders.rename(intent, configFile());
-  }
-
-  /**
-   * Gives a witness to a cluster from before there were any. A cluster that has ever had one gets
-   * no blank one here, which would confirm any disk. A starting node whose folder names no witness
-   * is pointed to this one, so that a backup from that time is judged like any other.
-   */
-  void provideWitness(ClusterConfig config, List<Integer> starting) throws IOException {
-    List<Path> folders =
-        IntStream.range(0, config.nodes().size())
-            .mapToObj(this::data)
-            .filter(data -> Files.exists(data.resolve("owner")))
-            .toList();
-    if (config.founding() == null || folders.isEmpty()) {
-      return;
-    }
-    // Outside the data folders, which may all go back to before the upgrade.
-    Path hadWitness = path.resolve("had-witness");
-    if (Files.notExists(hadWitness) && folders.stream().noneMatch(WitnessLocation::isStoredIn)) {
-      Folders.occupy(witness());
-      try {
-        claimWitness(config);
-      } catch (WitnessTaken _) {
-        // It has records, so these folders are a backup.
-      }
-    }
-    if (Files.notExists(hadWitness)) {
-      Folders.write(hadWitness, new byte[0]);
-    }
-    for (Path data : starting.stream().map(this::data).toList()) {
-      if (folders.contains(data) && !WitnessLocation.isStoredIn(data)) {
-        WitnessLocation.store(data, WITNESS);
-      }
-    }
-  }
-
-  private void claimWitness(ClusterConfig config) throws IOException {
-    new WitnessFolder(witness(), config.founding().id()).claimForFounding(config.founding().id());
   }
 }

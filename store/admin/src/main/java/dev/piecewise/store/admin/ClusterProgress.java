@@ -1,8 +1,8 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.NodeReport;
-import dev.piecewise.store.server.node.TopologyReport;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.NodeReport;
+import dev.piecewise.store.node.TopologyReport;
 import java.io.File;
 import java.util.Arrays;
 import java.util.List;
@@ -81,13 +81,13 @@ final class ClusterProgress {
       }
     }
     List<String> targets =
-        cluster.atlas().guests().stream()
-            .filter(guest -> guest.group() == shard)
+        cluster.atlas().joiners().stream()
+            .filter(joiner -> joiner.group() == shard)
             .map(
-                guest ->
+                joiner ->
                     "node %d (%s)"
                         .formatted(
-                            guest.node(), stateOf(shard, cluster.reports().get(guest.node()))))
+                            joiner.node(), stateOf(shard, cluster.reports().get(joiner.node()))))
             .toList();
     return "Shard "
         + shard

@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.admin.Status.Health;
 import dev.piecewise.store.admin.Status.Life;
@@ -8,15 +9,15 @@ import dev.piecewise.store.client.Cluster;
 import dev.piecewise.store.client.Dialler;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
-import dev.piecewise.store.server.generation.PeerAddresses;
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.Connectivity;
-import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.NodeReport;
-import dev.piecewise.store.server.node.NodeReport.Replica;
-import dev.piecewise.store.server.node.TopologyReport;
-import dev.piecewise.store.server.version.VersionReport;
+import dev.piecewise.store.identity.generation.PeerAddresses;
+import dev.piecewise.store.identity.version.VersionReport;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.Connectivity;
+import dev.piecewise.store.node.NodeReport;
+import dev.piecewise.store.node.NodeReport.Replica;
+import dev.piecewise.store.node.TopologyReport;
+import dev.piecewise.store.placement.LeadDelay;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +26,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -237,16 +237,21 @@ public record ClusterSnapshot(
     return new ClusterSnapshot(config, atlas, whole, unreached, foreign);
   }
 
-  /** As much as a client may know. It logs in if the environment has a password. */
+  /** As much as a client may know. */
   public Cluster forClients() {
+    return new Cluster(
+        config.ids().stream().map(id -> config.node(id).client().resolve()).toList(),
+        clientDialler(config),
+        atlas::shardOf);
+  }
+
+  /** It logs in if the environment has a password. */
+  public static Dialler clientDialler(ClusterConfig config) {
     String user = System.getenv().getOrDefault("PIECEWISE_USER", "default");
     Optional<List<String>> logIn =
         Optional.ofNullable(System.getenv("PIECEWISE_PASSWORD"))
             .map(it -> List.of("AUTH", user, it));
-    return new Cluster(
-        config.ids().stream().map(id -> config.node(id).client().resolve()).toList(),
-        new Dialler(Operators.tlsOf(config.connectivity()), logIn),
-        atlas::shardOf);
+    return new Dialler(Operators.tlsOf(config.connectivity()), logIn);
   }
 
   /** Ends the verb if a node turns away the client of {@link #forClients}. */
@@ -277,20 +282,27 @@ public record ClusterSnapshot(
     return status(_ -> Optional.empty(), _ -> null);
   }
 
-  /** The status, with what is known by other means of nodes that did not answer. */
-  Status status(IntFunction<Optional<Long>> pidOf, IntFunction<Path> dataOf) {
+  /** And then by node. The directory is always there. */
+  private Map<Integer, Map<Integer, Replica>> replicasByGroup() {
     Map<Integer, Replica> directory = new TreeMap<>();
-    Map<Integer, Map<Integer, Replica>> byShard = new TreeMap<>();
-    long inDoubt = 0;
-    long orphaned = 0;
+    var byGroup = new TreeMap<>(Map.of(ReplicaGroup.DIRECTORY, directory));
     for (NodeReport report : reports.values()) {
       Optional.ofNullable(report.directory()).ifPresent(it -> directory.put(report.id(), it));
       for (Replica replica : report.replicas()) {
-        byShard.computeIfAbsent(replica.shard(), _ -> new TreeMap<>()).put(report.id(), replica);
-        inDoubt += replica.inDoubt();
-        orphaned += replica.orphaned();
+        byGroup.computeIfAbsent(replica.shard(), _ -> new TreeMap<>()).put(report.id(), replica);
       }
     }
+    return byGroup;
+  }
+
+  /** The status, with what is known by other means of nodes that did not answer. */
+  Status status(IntFunction<Optional<Long>> pidOf, IntFunction<Path> dataOf) {
+    Map<Integer, Map<Integer, Replica>> byShard = replicasByGroup();
+    Map<Integer, Replica> directory = byShard.get(ReplicaGroup.DIRECTORY);
+    byShard.remove(ReplicaGroup.DIRECTORY);
+    List<Replica> all = byShard.values().stream().flatMap(it -> it.values().stream()).toList();
+    long inDoubt = all.stream().mapToLong(Replica::inDoubt).sum();
+    long orphaned = all.stream().mapToLong(Replica::orphaned).sum();
     Verdict ofDirectory = judge(ReplicaGroup.DIRECTORY, atlas.directory(), true, directory);
     List<Status.Shard> shards =
         atlas.shards().stream().map(shard -> shard(shard, byShard)).toList();
@@ -303,7 +315,7 @@ public record ClusterSnapshot(
         ofDirectory.health() == Health.UNAVAILABLE
             ? ofDirectory.diagnosis().withUnconfirmedTopology()
             : ofDirectory.diagnosis(),
-        WitnessStatus.of(reports.values()),
+        WitnessStatus.allOf(this),
         VersionStatus.of(versions()),
         inDoubt,
         orphaned,
@@ -338,13 +350,9 @@ public record ClusterSnapshot(
     return reports.values().stream().collect(Collectors.toMap(NodeReport::id, NodeReport::version));
   }
 
-  private String slownessOf(int node) {
-    return reports.values().stream()
-        .map(it -> it.faults().slowNodes().get(node))
-        .filter(Objects::nonNull)
-        .map(it -> it.name().toLowerCase(Locale.ROOT))
-        .findFirst()
-        .orElse(null);
+  private static String slownessOf(NodeReport report) {
+    LeadDelay delay = report.faults().slowness();
+    return delay == null ? null : delay.largestPart().name().toLowerCase(Locale.ROOT);
   }
 
   /** A deposed leader may report too. */
@@ -373,7 +381,10 @@ public record ClusterSnapshot(
           false,
           false,
           (id < atlas.config().nodes().size() ? atlas.config() : config).node(id).zone(),
-          null);
+          null,
+          false,
+          List.of(),
+          false);
     }
     Life life = report.hasRecovered() ? Life.UP : Life.RECOVERING;
     return new Status.Node(
@@ -390,7 +401,12 @@ public record ClusterSnapshot(
         report.hasOldDisk(),
         report.disk().isStranded(),
         report.faults().zone(),
-        slownessOf(id));
+        slownessOf(report),
+        report.faults().isCold(),
+        report.faults().brokenLinks().entrySet().stream()
+            .map(link -> new Status.BrokenLink(link.getKey(), link.getValue()))
+            .toList(),
+        report.faults().space().diskFull());
   }
 
   /** Whether each shard that is not as it was has a leader, and all its running replicas count. */
@@ -406,6 +422,37 @@ public record ClusterSnapshot(
                       && shard.replicas().size() >= config.replicas();
               return whole ? health == Health.HEALTHY : health != Health.UNAVAILABLE;
             });
+  }
+
+  /** Why clients would suffer if a node were stopped now. Empty if they would not. */
+  Optional<String> objectionToStopping(int node) {
+    var groups = new TreeMap<Integer, List<Integer>>();
+    groups.put(ReplicaGroup.DIRECTORY, atlas.directory());
+    atlas.shards().forEach(shard -> groups.put(shard.id(), shard.replicas()));
+    atlas.children().forEach(child -> groups.put(child.id(), child.replicas()));
+    groups.values().removeIf(members -> !members.contains(node));
+    Map<Integer, Map<Integer, Replica>> byGroup = replicasByGroup();
+    for (int group : groups.keySet()) {
+      String name = group == ReplicaGroup.DIRECTORY ? "the directory" : "shard " + group;
+      Map<Integer, Replica> byNode = byGroup.getOrDefault(group, Map.of());
+      Optional<Replica> leader = leaderAmong(byNode).map(byNode::get);
+      List<Integer> members = groups.get(group);
+      List<Integer> well =
+          members.stream()
+              .filter(id -> id != node && conditionOn(id, byNode, leader) == ReplicaCondition.WELL)
+              .toList();
+      if (2 * well.size() <= members.size()) {
+        return Optional.of(name + " would have no majority of replicas that have caught up");
+      } else if (joinersOf(group).findAny().isPresent()) {
+        return Optional.of(name + " is changing its members");
+      }
+      Optional<Integer> cold =
+          well.stream().filter(id -> reports.get(id).faults().isCold()).findFirst();
+      if (cold.isPresent()) {
+        return Optional.of("node " + cold.get() + " is still warming up");
+      }
+    }
+    return Optional.empty();
   }
 
   /** Whether the directory or any shard still has a removed node among its members. */
@@ -444,7 +491,16 @@ public record ClusterSnapshot(
         leaderAmong(byNode).orElse(null),
         moving ? Health.MOVING : verdict.health(),
         shard.pinned(),
-        moving ? null : verdict.diagnosis());
+        moving ? null : verdict.diagnosis(),
+        isFull(shard),
+        reports.values().stream()
+            .anyMatch(it -> it.faults().space().awaitingRoom().contains(shard.id())));
+  }
+
+  private boolean isFull(TopologyReport.Shard shard) {
+    return shard.replicas().stream()
+        .map(reports::get)
+        .anyMatch(it -> it != null && it.faults().space().fullSlots().contains(shard.first()));
   }
 
   /** The diagnosis is null if the group is healthy. */
@@ -458,15 +514,8 @@ public record ClusterSnapshot(
     long voters = child.replicas().stream().filter(id -> !config.node(id).removed()).count();
     return 2 * counting > voters
         ? Optional.empty()
-        : Optional.of(new Verdict(Health.UNAVAILABLE, diagnose(conditions).ofChild(child)));
-  }
-
-  private Diagnosis diagnose(Map<Integer, ReplicaCondition> conditions) {
-    Diagnosis diagnosis = Diagnosis.ofUnavailable(conditions);
-    return diagnosis.causes().getOrDefault(ReplicaCondition.WAITING, List.of()).stream()
-            .allMatch(node -> reports.get(node).disk().hasStaleRecord())
-        ? diagnosis.withStaleRecord()
-        : diagnosis;
+        : Optional.of(
+            new Verdict(Health.UNAVAILABLE, Diagnosis.ofUnavailable(conditions).ofChild(child)));
   }
 
   private Verdict judge(
@@ -474,7 +523,7 @@ public record ClusterSnapshot(
     Optional<Replica> leader = leaderAmong(byNode).map(byNode::get);
     Map<Integer, ReplicaCondition> conditions = new TreeMap<>();
     members.forEach(node -> conditions.put(node, conditionOn(node, byNode, leader)));
-    // During a move, the chart cannot say which of the old and new replicas are the members.
+    // During a move, the topology cannot say which of the old and new replicas are the members.
     long counting =
         byNode.keySet().stream()
             .filter(node -> mayBeMoving || members.contains(node))
@@ -482,14 +531,11 @@ public record ClusterSnapshot(
             .count();
     // A member that was declared lost no longer counts towards a majority, but is still missed.
     long voters = members.stream().filter(node -> !config.node(node).removed()).count();
-    boolean answersNobody =
-        conditions.containsValue(ReplicaCondition.NO_LEASE)
-            && reports.values().stream().allMatch(it -> it.disk().awaitsLease());
-    if (leader.isEmpty() || 2 * counting <= voters || answersNobody) {
-      guestsOf(group)
+    if (leader.isEmpty() || 2 * counting <= voters) {
+      joinersOf(group)
           .filter(node -> reports.containsKey(node) && reports.get(node).diskHung())
           .forEach(node -> conditions.put(node, ReplicaCondition.DISK_HUNG));
-      Diagnosis diagnosis = diagnose(conditions);
+      Diagnosis diagnosis = Diagnosis.ofUnavailable(conditions);
       if (!conditions.containsValue(ReplicaCondition.DOWN)
           && !reports.isEmpty()
           && reports.values().stream().allMatch(it -> it.epoch() < 0)) {
@@ -500,8 +546,8 @@ public record ClusterSnapshot(
         diagnosis = diagnosis.afterStarting(config.ids().stream().filter(this::isSilent).toList());
       }
       boolean allRun = !conditions.containsValue(ReplicaCondition.DOWN);
-      List<Integer> guests = allRun ? guestsOf(group).filter(this::isSilent).toList() : List.of();
-      return new Verdict(Health.UNAVAILABLE, diagnosis.awaiting(guests));
+      List<Integer> joiners = allRun ? joinersOf(group).filter(this::isSilent).toList() : List.of();
+      return new Verdict(Health.UNAVAILABLE, diagnosis.awaiting(joiners));
     }
     boolean whole =
         members.size() >= config.replicas()
@@ -511,10 +557,10 @@ public record ClusterSnapshot(
         : new Verdict(Health.DEGRADED, Diagnosis.ofDegraded(conditions, config.replicas()));
   }
 
-  private Stream<Integer> guestsOf(int group) {
-    return atlas.guests().stream()
+  private Stream<Integer> joinersOf(int group) {
+    return atlas.joiners().stream()
         .filter(it -> it.group() == group && !it.learner())
-        .map(TopologyReport.Guest::node);
+        .map(TopologyReport.Joiner::node);
   }
 
   private boolean isSilent(int node) {

@@ -1,9 +1,10 @@
 package dev.piecewise.store.admin;
 
 import dev.piecewise.runtime.StartRefused;
-import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.version.Release;
+import dev.piecewise.runtime.codec.Json;
+import dev.piecewise.store.identity.version.Release;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ public final class CommandLines {
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, Durations::parse)
+        .registerConverter(Path.class, CommandLines::pathOf)
         .setExecutionStrategy(CommandLines::run)
         .setParameterExceptionHandler(
             (mistake, arguments) -> {
@@ -54,6 +56,16 @@ public final class CommandLines {
                 }
               };
             });
+  }
+
+  /** A URL would pass for a relative path, and a backup would go into a folder named "s3:". */
+  private static Path pathOf(String text) {
+    if (text.matches("(?s)\\p{Alpha}[\\p{Alnum}+.-]*://.*")) {
+      throw new CommandLine.TypeConversionException(
+          "that is a URL, and only a path on this machine will do. Use a local or mounted folder,"
+              + " and copy it with your own tools");
+    }
+    return Path.of(text);
   }
 
   private static int run(CommandLine.ParseResult parsed) {

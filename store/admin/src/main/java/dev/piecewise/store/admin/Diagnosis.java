@@ -19,7 +19,7 @@ import static dev.piecewise.store.admin.ReplicaCondition.UNREACHED;
 import static dev.piecewise.store.admin.ReplicaCondition.WAITING;
 import static dev.piecewise.store.admin.ReplicaCondition.WELL;
 
-import dev.piecewise.store.server.node.TopologyReport;
+import dev.piecewise.store.node.TopologyReport;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -37,12 +37,14 @@ import java.util.stream.Stream;
  */
 public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reason, String cure) {
   static final String LEASE_CURE =
-      "Bring back the witness, and every node. Or, if `recover` has not been run on the nodes that"
-          + " are out of reach, and no clone has replaced a node, run `resume`.";
+      "Wait for 12 s after a start. If it lasts, bring a majority of the witnesses within reach of"
+          + " those nodes, and stop any other process with one of their ids. Each node's log says"
+          + " what it waits for.";
 
   private static final String WITNESS_CURE =
-      "Start every node, and bring the witness back if the cluster has one. Or, if no disk has gone"
-          + " back to a snapshot, run `resume`.";
+      "The witnesses' record had stopped before these disks did. Start every node, each on its"
+          + " latest disk. If that does not help, and no disk has gone back to a snapshot, run"
+          + " `resume`.";
 
   /** For a group that does not serve. Takes the condition of each member, by node. */
   static Diagnosis ofUnavailable(Map<Integer, ReplicaCondition> members) {
@@ -60,18 +62,6 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
         "No node that answers has a topology, so none can start a replica.",
         "Start every node. If that does not help within a minute, run `recover --accept-data-loss`,"
             + " which reads the topology from the directory.");
-  }
-
-  /** The same causes, where those that wait have read the witness, and found its record stale. */
-  Diagnosis withStaleRecord() {
-    return cure.equals(WITNESS_CURE)
-        ? new Diagnosis(
-            causes,
-            reason,
-            "The witness is in reach, but its record had stopped before these disks did. Start"
-                + " every node, each on its latest disk. If that does not help, and no disk has"
-                + " gone back to a snapshot, run `resume`.")
-        : this;
   }
 
   /** For a group that serves with fewer sound replicas than the number that it should have. */
@@ -182,8 +172,7 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     }
     if (causes.containsKey(FENCED)) {
       steps.add(
-          "restart %s once no other process has the same id, and any witness is in reach"
-              .formatted(name(causes.get(FENCED))));
+          "restart %s once no other process has the same id".formatted(name(causes.get(FENCED))));
     }
     // Every member together is a quorum, unless a commit may have been on the lost logs alone.
     boolean logsLost =
@@ -211,7 +200,7 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
           + " each other, the disks are from different moments: put back a set that was taken"
           + " while no node ran, or if there is none, run `recover --accept-data-loss`.";
     }
-    // Restarted members need every one of their fellows, so one that lacks writes may stop them.
+    // Restarted members need every one of their peers, so one that lacks writes may stop them.
     boolean needsAll = causes.containsKey(RESTARTED) && !among(causes, OLD_LOG, COPYING).isEmpty();
     if (steps.isEmpty()
         && (needsAll || 2 * among(causes, NO_LOG, OLD_LOG, COPYING).size() > voters)) {
@@ -238,8 +227,25 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     String subject = lost.size() == 1 ? "it is" : "they are";
     String stopFirst =
         causes.containsKey(DISK_HUNG) ? "stop " + name(causes.get(DISK_HUNG)) + " and " : "";
-    return "%s, or if %s lost for good, %srun `recover --lost %s --accept-data-loss`."
-        .formatted(safeWay, subject, stopFirst, joined(lost, ","));
+    String resume =
+        mayResume(causes, voters)
+            ? " But first, if no disk has gone back to a snapshot, run `resume`, which loses"
+                + " nothing."
+            : "";
+    return "%s, or if %s lost for good, %srun `recover --lost %s --accept-data-loss`.%s"
+        .formatted(safeWay, subject, stopFirst, joined(lost, ","), resume);
+  }
+
+  /** Whether the restarted members would be a majority with those that count. */
+  private static boolean mayResume(Map<ReplicaCondition, List<Integer>> causes, int voters) {
+    int unusable =
+        causes.keySet().stream()
+            .filter(it -> it != RESTARTED && it != UNCORROBORATED && it != REMOVED)
+            .mapToInt(it -> causes.get(it).size())
+            .sum();
+    return causes.containsKey(DOWN)
+        && !among(causes, RESTARTED, UNCORROBORATED).isEmpty()
+        && 2 * unusable < voters;
   }
 
   private static String reachAgain(Map<ReplicaCondition, List<Integer>> causes) {

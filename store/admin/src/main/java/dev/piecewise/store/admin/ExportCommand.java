@@ -3,8 +3,11 @@ package dev.piecewise.store.admin;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.disk.DurableFiles;
-import dev.piecewise.store.server.command.Glob;
-import dev.piecewise.store.server.node.BackupKeys;
+import dev.piecewise.store.backup.BackupKeys;
+import dev.piecewise.store.contracts.backup.Backup;
+import dev.piecewise.store.contracts.ops.Expiry;
+import dev.piecewise.store.contracts.ops.StreamEntry;
+import dev.piecewise.store.frontend.command.Glob;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
@@ -17,6 +20,9 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description = {
       "Prints a backup's keys as JSON lines, with \"key\" and \"value\", in no useful order.",
+      "A key with an expiry also has \"expires\", in Unix milliseconds, and a hold \"returns_to\".",
+      "A stream has a line for each entry, with \"stream\", \"id\", \"txn\", \"text\" and"
+          + " \"balance\".",
       "What is not UTF-8 is in Base64, beside \"key_encoding\" or \"value_encoding\"."
     })
 public final class ExportCommand implements Callable<Integer> {
@@ -39,6 +45,15 @@ public final class ExportCommand implements Callable<Integer> {
             part,
             (key, value) -> {
               if (glob.matches(key)) {
+                print(key, new Backup.Value(value), out);
+              }
+            });
+        keys.readOthers(
+            part,
+            (key, content) -> {
+              if (content instanceof Backup.Entry(StreamEntry entry) && glob.matches(key)) {
+                print(key, entry, out);
+              } else if (content instanceof Backup.Value value && glob.matches(key)) {
                 print(key, value, out);
               }
             });
@@ -56,11 +71,34 @@ public final class ExportCommand implements Callable<Integer> {
         Exit.FAILED, "the export is incomplete: " + DurableFiles.explain(failure) + ".");
   }
 
-  private static void print(Bytes key, Bytes value, JsonGenerator out) {
+  private static void print(Bytes key, Backup.Value value, JsonGenerator out) {
     try {
       out.writeStartObject();
       printField("key", key, out);
-      printField("value", value, out);
+      printField("value", value.bytes(), out);
+      if (value.expiry().orElse(null) instanceof Expiry(long atMillis, var returnTo, _)) {
+        out.writeNumberField("expires", atMillis);
+        if (returnTo.isPresent()) {
+          printField("returns_to", returnTo.get(), out);
+        }
+      }
+      out.writeEndObject();
+      out.writeRaw('\n');
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static void print(Bytes stream, StreamEntry entry, JsonGenerator out) {
+    try {
+      out.writeStartObject();
+      printField("stream", stream, out);
+      out.writeStringField("id", entry.id().toString());
+      printField("txn", entry.txn(), out);
+      printField("text", entry.text(), out);
+      if (entry.balance().isPresent()) {
+        out.writeStringField("balance", entry.balance().get().toString());
+      }
       out.writeEndObject();
       out.writeRaw('\n');
     } catch (IOException failure) {

@@ -2,8 +2,8 @@ package dev.piecewise.store.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.Json;
+import dev.piecewise.runtime.codec.Json;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -4,15 +4,15 @@ import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.IdFence;
+import dev.piecewise.store.node.ChangeReport;
 import dev.piecewise.store.participant.ShardRow;
-import dev.piecewise.store.server.node.AttemptEvidence;
-import dev.piecewise.store.server.node.ChangeReport;
-import dev.piecewise.store.server.node.InitialPlacement;
-import dev.piecewise.store.server.node.MarkedIds;
-import dev.piecewise.store.server.node.RecoveryState;
-import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
-import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
-import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
+import dev.piecewise.store.recovery.AttemptEvidence;
+import dev.piecewise.store.recovery.MarkedIds;
+import dev.piecewise.store.recovery.RecoveryState;
+import dev.piecewise.store.recovery.RecoveryState.GroupHosts;
+import dev.piecewise.store.recovery.RecoveryState.OpenSplit;
+import dev.piecewise.store.recovery.RecoveryState.ReplicaLog;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -75,6 +76,7 @@ final class ForcedRecovery {
   private final Instant deadline;
   private final Listener listener;
   private final Losses losses;
+  private final Fences fences;
   private final UncertainIds uncertainIds =
       new UncertainIds((node, step) -> call(node, step, MarkedIds.class));
   private final long name = System.currentTimeMillis() << CLOCK_SHIFT;
@@ -126,7 +128,11 @@ final class ForcedRecovery {
     this.listener = listener;
     losses =
         new Losses(
-            (node, step) -> call(node, step, AttemptEvidence.class), this::retract, listener);
+            (node, step) -> call(node, step, AttemptEvidence.class),
+            this::retract,
+            cluster.config().retention(),
+            listener);
+    fences = new Fences(survivors);
   }
 
   void run() throws InterruptedException {
@@ -147,7 +153,7 @@ final class ForcedRecovery {
   void awaitUncertainOutcomes() throws InterruptedException {
     losses.ids().forEach(uncertainIds::add);
 
-    while (!uncertainIds.areConfirmed()) {
+    while (!uncertainIds.areConfirmed() || !fences.areConfirmed()) {
       if (Instant.now().isAfter(deadline)) {
         throw new Exit(
             Exit.INCONCLUSIVE,
@@ -155,13 +161,29 @@ final class ForcedRecovery {
                 + " again.");
       }
       Thread.sleep(PAUSE);
-      states.clear();
-      for (int node : cluster.reports().keySet()) {
-        unlessSilent(() -> states.put(node, ask(node, List.of("WAITING"), List.of())));
-      }
-      if (!states.isEmpty()) {
-        unlessSilent(() -> uncertainIds.send(survivorsIn(newest())));
-      }
+      withThoseThatAnswer(this::sendUncertainIds);
+    }
+  }
+
+  /** The fence of the shards that answer, with what is on its way to them. */
+  IdFence fence() {
+    withThoseThatAnswer(fences::learn);
+    return fences.known();
+  }
+
+  /** Returns whether no shard can serve without them. */
+  private boolean sendUncertainIds(List<SurvivingReplicas> all) {
+    boolean idsAreStored = uncertainIds.send(all);
+    return fences.send(all) && idsAreStored;
+  }
+
+  private void withThoseThatAnswer(Consumer<List<SurvivingReplicas>> step) {
+    states.clear();
+    for (int node : cluster.reports().keySet()) {
+      unlessSilent(() -> states.put(node, ask(node, List.of("WAITING"), List.of())));
+    }
+    if (!states.isEmpty()) {
+      unlessSilent(() -> step.accept(survivorsIn(newest())));
     }
   }
 
@@ -228,17 +250,16 @@ final class ForcedRecovery {
               + " give up on empty folders: "
               + generation.describe());
     }
+    Optional<String> leases = generation.awaitLeases();
+    if (leases.isPresent()) {
+      return leases;
+    }
     for (int node : cluster.reports().keySet()) {
       states.put(node, ask(node, List.of("LOST"), lost));
     }
     pastReturn = generation.hasBegun();
     states.values().forEach(this::requireUnheard);
     RecoveryState newest = newest();
-    if (directoryLeads()) {
-      generation.forgetWatch();
-    } else {
-      generation.watchWitness();
-    }
     if (newest.epoch() == Topology.NONE.epoch()) {
       restoreTopology();
       return Optional.of("a topology");
@@ -252,7 +273,7 @@ final class ForcedRecovery {
               + " different histories");
     }
     if (!areAllSynced()) {
-      return Optional.of("the nodes to compare their disks with the record");
+      return Optional.of("the nodes to compare their disks with the witnesses");
     }
     List<SurvivingReplicas> leaderless =
         survivorsIn(newest).stream().filter(it -> !it.isServing()).toList();
@@ -264,13 +285,6 @@ final class ForcedRecovery {
     if (!leaderless.isEmpty() && leaderless.getFirst().group().group() == ReplicaGroup.DIRECTORY) {
       recoverDirectory(leaderless.getFirst(), newest);
       return Optional.of("the directory to elect a leader");
-    }
-    if (generation.witnessToName().isPresent()) {
-      if (mayGiveUp()) {
-        String witness = generation.witnessToName().get();
-        declare("WITNESS", generation.isCopy() ? List.of(witness, "FORGET") : List.of(witness));
-      }
-      return Optional.of("the directory to take its new witness");
     }
     if ((!lossDeclared && mayHaveLostAnything()) || !newest.removed().containsAll(lost)) {
       // The directory agrees only once it has missed the nodes itself. They may wake meanwhile.
@@ -325,13 +339,13 @@ final class ForcedRecovery {
     if (generation.hasBegun()) {
       return true;
     }
-    generation.begin(directoryLeads());
+    generation.begin();
     return false;
   }
 
   /**
    * A node's replicas count for nothing until it has compared its disk and topology with the
-   * record. If it cannot, or its topology is the older, it is told to go on as an old disk.
+   * witnesses. If it cannot, or its topology is the older, it is told to go on as an old disk.
    */
   private boolean areAllSynced() throws InterruptedException {
     List<Integer> waiting =
@@ -348,10 +362,6 @@ final class ForcedRecovery {
 
   private static boolean hasHadAFairTry(Instant since) {
     return since != null && Instant.now().isAfter(since.plus(FAIR_TRY));
-  }
-
-  private boolean directoryLeads() {
-    return directoryLogs().anyMatch(ReplicaLog::leading);
   }
 
   private Stream<ReplicaLog> directoryLogs() {
@@ -499,7 +509,7 @@ final class ForcedRecovery {
       List<Integer> members =
           newest.holders().stream()
               .filter(states::containsKey)
-              .limit(InitialPlacement.REPLICAS)
+              .limit(cluster.config().wantedReplicas())
               .toList();
       if (members.isEmpty()) {
         throw new Exit(Exit.FAILED, "no surviving node may hold the directory.");
@@ -563,13 +573,14 @@ final class ForcedRecovery {
       if (!due.isEmpty() && !haveNotedTheirLoss(all)) {
         return;
       } else if (due.isEmpty() || losses.areListed(all)) {
-        if (uncertainIds.send(all)) {
+        if (sendUncertainIds(all)) {
           due.forEach(this::force);
         }
       } else {
         // This may take long, so the shards are looked at again before any is forced.
         losses.list(all, unlisted -> uncertainIds.addAndSend(unlisted, all));
         losses.ids().forEach(uncertainIds::add);
+        fences.add(losses.fence());
       }
     }
   }
@@ -609,7 +620,7 @@ final class ForcedRecovery {
     int group = replicas.group().group();
     ReplicaLog best = replicas.best().orElseThrow();
     listener.forcing(new Forced(group, best.node(), replicas.nodes(), replicas.loss()));
-    String step = replicas.needsSalvage() ? "SALVAGE" : "FORCE";
+    String step = replicas.needsSalvage() ? "RESTART-SALVAGED" : "RESTART";
     ask(
         best.node(),
         List.of(step, group, best.term(), best.stored(), highestFor(replicas)),

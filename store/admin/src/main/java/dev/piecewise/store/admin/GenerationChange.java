@@ -1,63 +1,69 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.contracts.placement.DiskVerdict;
-import dev.piecewise.store.contracts.placement.Witness;
-import dev.piecewise.store.server.generation.Generation;
-import dev.piecewise.store.server.generation.GenerationReport;
-import dev.piecewise.store.server.generation.GenerationReport.WitnessPosition;
-import dev.piecewise.store.server.generation.GenerationState;
-import dev.piecewise.store.server.generation.NodeLease;
-import dev.piecewise.store.server.node.NodeReport;
-import dev.piecewise.store.server.witness.WitnessForwarding;
-import java.nio.file.Path;
+import dev.piecewise.store.identity.generation.Generation;
+import dev.piecewise.store.identity.generation.GenerationReport;
+import dev.piecewise.store.identity.generation.GenerationState;
+import dev.piecewise.store.identity.lease.IdentityStatus.State;
+import dev.piecewise.store.identity.link.WitnessClient;
+import dev.piecewise.store.identity.quorum.GenerationRaise;
+import dev.piecewise.store.identity.quorum.LeaseTimes;
+import dev.piecewise.store.identity.quorum.Procedure;
+import dev.piecewise.store.identity.quorum.Survey;
+import dev.piecewise.store.identity.quorum.Table;
+import dev.piecewise.store.identity.quorum.WitnessSet;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.WitnessSetAdmin.Encoded;
+import dev.piecewise.store.node.Witnesses;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Begins a new generation, before a recovery gives anything up. From then on, a node that is not
- * among the survivors stops serving as soon as it reaches the witness or any of them.
+ * Begins a new generation, before a recovery gives anything up. The witnesses then renew the lease
+ * of no node that is not among the survivors.
  *
- * <p>A copy of a cluster's folders names the witness of its original, whose nodes would stop too.
- * So this refuses whenever the survivors may be such a copy, unless they are given another witness.
+ * <p>A copy of a cluster's folders names the witnesses of its original, whose nodes would stop too.
+ * So this refuses if the witnesses take the survivors for such a copy, unless they are given
+ * others.
  */
 final class GenerationChange {
-  /** A directory that serves writes to its witness several times in this period. */
-  private static final Duration WATCH = Duration.ofSeconds(4);
-
-  /** For a reply that a node gave in its last valid moment, and for clocks that differ in rate. */
-  private static final Duration SLACK = Duration.ofMillis(500);
+  /** A node that has just started may have to outwait the lease of its last process. */
+  private static final Duration TIME_TO_GET_A_LEASE = LeaseTimes.SILENCE.plusSeconds(8);
 
   private final Survivors survivors;
-  private final Optional<String> newWitness;
+  private final List<Address> newWitnesses;
+  private final boolean areLostOff;
   private final Consumer<String> progress;
   private final Map<Integer, GenerationReport> reports = new TreeMap<>();
 
-  /**
-   * The first look at the witness since the survivors' directory last led. Null if there is none.
-   */
-  private Sighting watched;
-
-  /** Where the witness that the survivors know has sent this recovery on to. */
-  private Optional<String> successor = Optional.empty();
+  /** When every survivor was last seen with its lease. */
+  private Instant leasedAt = Instant.now();
 
   private boolean begun;
-  private boolean isCopy;
 
-  private record Sighting(String witness, WitnessPosition position, long nanos) {}
+  /** The new witnesses, once they are loaded. */
+  private Optional<WitnessSet> loadedSet = Optional.empty();
 
-  /** Takes the location that the operator has named, if any. */
-  GenerationChange(Survivors survivors, Optional<String> newWitness, Consumer<String> progress) {
+  /**
+   * @param newWitnesses those that the operator has named, if any
+   * @param areLostOff whether no node is given up, or the operator says that those are switched off
+   */
+  GenerationChange(
+      Survivors survivors,
+      List<Address> newWitnesses,
+      boolean areLostOff,
+      Consumer<String> progress) {
     this.survivors = survivors;
-    this.newWitness = newWitness;
+    this.newWitnesses = newWitnesses;
+    this.areLostOff = areLostOff;
     this.progress = progress;
   }
 
@@ -93,73 +99,78 @@ final class GenerationChange {
     return states().anyMatch(GenerationState::isSuperseded);
   }
 
-  /** The witness of the new generation, until the survivors' topology has it. */
-  Optional<String> witnessToName() {
-    return newWitness
-        .or(() -> successor.filter(_ -> begun))
-        .filter(named -> reports.values().stream().anyMatch(it -> !it.witness().equals(named)));
-  }
-
-  /** Whether the witness that the survivors know is their original's, and must be left alone. */
-  boolean isCopy() {
-    return isCopy;
-  }
-
   private Stream<GenerationState> states() {
     return reports.values().stream().map(GenerationReport::state);
   }
 
   /**
-   * Lets the time in which the witness has to stand still pass beside the recovery's other waits.
+   * Survivors can do nothing together without their leases. This begins the generation if only that
+   * can bring them any, and returns what it is waiting for.
    */
-  void watchWitness() {
-    if (!begun && (watched == null || !watched.witness().equals(witness()))) {
-      watched = sight();
+  Optional<String> awaitLeases() throws InterruptedException {
+    // Until the witnesses have answered a node, it cannot tell whether it is part of a copy.
+    boolean haveAllAsked = firstWith(it -> it.identity() == State.WAITING).isEmpty();
+    if (!begun && (!newWitnesses.isEmpty() || (isSuperseded() && haveAllAsked))) {
+      begin();
+      return Optional.of("the nodes' leases");
+    }
+    requireNoCopy();
+    Optional<Integer> waiting =
+        firstWith(it -> it.identity() != State.SERVING || (begun && !it.isClaimed()));
+    if (waiting.isEmpty()) {
+      leasedAt = Instant.now();
+    } else if (!begun && Instant.now().isAfter(leasedAt.plus(TIME_TO_GET_A_LEASE))) {
+      throw refusal(
+          "node %d has no lease, since %s. If most witnesses are lost, name empty ones with --witness"
+              .formatted(waiting.get(), reports.get(waiting.get()).problem()));
+    } else if (begun && reports.get(waiting.get()).identity() == State.SERVING) {
+      // It may have restarted since it was told to send its marks.
+      ask(waiting.get(), "ENTER", reports.get(waiting.get()).state().current().id());
+    } else if (begun && reports.get(waiting.get()).identity() == State.WAITING) {
+      // After a restart, a node of a local cluster calls only the witnesses of its description.
+      loadedSet.ifPresent(set -> use(waiting.get(), set));
+    }
+    return waiting.map(node -> "the lease of node " + node);
+  }
+
+  private Optional<Integer> firstWith(Predicate<GenerationReport> condition) {
+    return reports.keySet().stream().filter(node -> condition.test(reports.get(node))).findFirst();
+  }
+
+  private boolean isCopy() {
+    return firstWith(it -> it.identity() == State.DRILL).isPresent();
+  }
+
+  private void requireNoCopy() {
+    if (newWitnesses.isEmpty() && isCopy()) {
+      throw refusal(
+          "most nodes are at new addresses, so this may be a copy of a cluster that still uses the"
+              + " witnesses. Start empty witnesses for the copy, and name them with --witness");
     }
   }
 
-  /**
-   * Blocks until the lease of every node that has been given up has run out.
-   *
-   * @param directoryLeads whether a survivor leads the directory, and so writes to the witness
-   */
-  void begin(boolean directoryLeads) throws InterruptedException {
-    int first = survivors.ids().getFirst();
-    long parent = reports.get(first).state().current().id();
-    Sighting seen = sight();
+  /** Blocks until the lease of every node that has been given up has run out. */
+  void begin() throws InterruptedException {
     requireNoCopy();
-    if (!directoryLeads) {
-      requireNoStoppedOriginal(reports.get(first).witness());
+    if (!newWitnesses.isEmpty() && !areLostOff && !isCopy()) {
+      throw refusal(
+          "new witnesses cannot stop the lost nodes, which could go on serving under the former"
+              + " ones. Make sure that those nodes are switched off, and add --lost-are-off");
     }
-    // A directory writes only to a witness of its own generation.
-    if (!seen.position().equals(WitnessPosition.UNCLAIMED)
-        && !(directoryLeads && seen.position().generation() == parent)) {
-      seen = awaitStillness();
-    }
-    long highest =
-        states()
-            .mapToLong(GenerationState::highestKnown)
-            .reduce(seen.position().generation(), Math::max);
-    long id = Generation.idAfter(highest, new SecureRandom().nextLong());
-    for (int node : survivors.ids()) {
-      require(
-          ask(node, "PREPARE", parent, seen.position().generation(), id)
-              .state()
-              .pending()
-              .contains(id),
-          node);
-    }
-    boolean witnessed = !seen.witness().equals(Witness.NONE);
-    if (witnessed && (newWitness.isPresent() || successor.isPresent())) {
-      // A survivor that refuses, as one of release 0.1.0 does, counts as old if it now restarts.
-      List<?> step =
-          List.of("GENERATION", "REDIRECT", seen.witness(), seen.position().generation(), id);
-      survivors.ids().forEach(node -> survivors.send(node, step));
-    }
-    if (witnessed) {
-      GenerationReport recorded =
-          ask(first, "RECORD", seen.witness(), seen.position().generation(), id);
-      require(recorded.state().current().id() == id, first);
+    // Each node stores the users. If one cannot read the witnesses, the others need not try.
+    var _ =
+        survivors.ids().stream()
+            .allMatch(node -> survivors.call(node, List.of("GENERATION", "USERS"), Boolean.class));
+    List<String> witnesses = reports.get(survivors.ids().getFirst()).witnesses();
+    long id;
+    try (var client =
+        Witnesses.client(survivors.cluster().config().connectivity(), survivors.secret())) {
+      if (!newWitnesses.isEmpty()) {
+        witnesses = newWitnesses.stream().map(Address::toString).toList();
+        moveTo(witnesses, client);
+      }
+      id = prepareAfter(run(new Survey(witnesses), client));
+      run(new GenerationRaise(witnesses, id), client);
     }
     for (int node : survivors.ids()) {
       require(ask(node, "ENTER", id).state().current().id() == id, node);
@@ -174,144 +185,64 @@ final class GenerationChange {
                     ? " Their folders are from before the last recovery, so all that has been"
                         + " written since then is LOST."
                     : ""));
-    // The survivors can no longer write to the witness of their former generation.
-    String known = reports.get(first).witness();
-    Optional<WitnessPosition> left =
-        witnessToName().flatMap(_ -> newWitness).flatMap(_ -> positionOf(known));
-    Thread.sleep(NodeLease.VALIDITY.plus(SLACK));
-    isCopy =
-        haveMostMovedFrom(known)
-            || (left.isPresent() && !positionOf(known).orElse(left.get()).equals(left.get()));
   }
 
-  /** Empty if it is out of reach. */
-  private Optional<WitnessPosition> positionOf(String witness) {
-    if (witness.equals(Witness.NONE)) {
-      return Optional.empty();
-    }
-    int first = survivors.ids().getFirst();
-    return Optional.of(survivors.send(first, List.of("GENERATION", "WITNESS", witness)))
-        .filter(reply -> !(reply instanceof Reply.Failure))
-        .map(reply -> Survivors.read(first, reply, WitnessPosition.class))
-        .filter(position -> !position.equals(WitnessPosition.UNCLAIMED));
-  }
-
-  private String witness() {
-    return newWitness
-        .or(() -> successor)
-        .orElseGet(() -> reports.get(survivors.ids().getFirst()).witness());
-  }
-
-  /** A relative location is in the folder of a local cluster, and was copied with it. */
-  private boolean haveMostMovedFrom(String witness) {
-    return Path.of(witness).isAbsolute()
-        && 2 * reports.values().stream().filter(GenerationReport::moved).count() > reports.size();
-  }
-
-  private void requireNoCopy() {
-    if (newWitness.isEmpty() && haveMostMovedFrom(witness())) {
-      throw refusal(
-          ("most nodes are at new addresses, so this may be a copy of a cluster that still uses the"
-                  + " witness %s. Give the copy a witness of its own with --witness FOLDER. If the"
-                  + " original is gone for good, that may be the same folder")
-              .formatted(witness()));
-    }
-  }
-
-  /**
-   * A restore must leave word in its former witness, for the nodes that it gives up. A trial must
-   * not. At the same addresses, and while nobody writes there, nothing tells the two apart.
-   */
-  private void requireNoStoppedOriginal(String known) throws InterruptedException {
-    if (newWitness.orElse(known).equals(known)
-        || !Path.of(known).isAbsolute()
-        || haveMostMovedFrom(known)
-        || !areMostFoldersCopies()) {
-      return;
-    }
-    Optional<WitnessPosition> before = positionOf(known);
-    if (before.isEmpty()) {
-      return;
-    }
-    Thread.sleep(WATCH);
-    if (positionOf(known).equals(before)) {
-      throw refusal(
-          ("these folders are copies that reach their original's witness %s, so a recovery would"
-                  + " stop the original for good. To replace it, leave --witness out, and name"
-                  + " another witness afterwards. For a trial, give the copy new addresses")
-              .formatted(known));
-    }
-  }
-
-  private boolean areMostFoldersCopies() {
-    List<NodeReport> nodes =
-        ClusterSnapshot.of(survivors.cluster().config()).reports().values().stream()
-            .filter(node -> node.directory() != null)
-            .toList();
-    long copies =
-        nodes.stream()
-            .filter(
-                node ->
-                    node.disk().verdict() == DiskVerdict.OLD
-                        || node.directory().state() == NodeReport.Replica.State.COPIED_LOG)
-            .count();
-    return 2 * copies > nodes.size();
-  }
-
-  private Sighting awaitStillness() throws InterruptedException {
-    watchWitness();
-    TimeUnit.NANOSECONDS.sleep(watched.nanos() + WATCH.toNanos() - System.nanoTime());
-    Sighting now = sight();
-    if (!now.position().equals(watched.position())) {
-      throw refusal(
-          ("a directory that is not on these nodes writes to the witness %s, so their cluster is"
-                  + " running elsewhere. If they are a copy, give it a witness of its own with"
-                  + " --witness FOLDER. Otherwise stop the other nodes first")
-              .formatted(now.witness()));
-    }
-    return now;
-  }
-
-  /** The survivors' own directory has led, so the writes that were seen may be its own. */
-  void forgetWatch() {
-    watched = null;
-  }
-
-  /** Folders from before the cluster changed its witness name one that no other node reads. */
-  private Sighting sight() {
-    Sighting sighting = sight(witness());
-    for (int hop = 0;
-        newWitness.isEmpty() && !sighting.position().successor().equals(Witness.NONE);
-        hop++) {
-      if (hop == WitnessForwarding.MOST_HOPS) {
-        throw unusable(witness(), "its successors lead to no present witness");
+  /** An interrupted run may have loaded them, and told some of the survivors. */
+  private void moveTo(List<String> witnesses, WitnessClient client) throws InterruptedException {
+    if (!isCopy()
+        && firstWith(it -> witnesses.containsAll(it.witnesses())).isPresent()
+        && client.run(new Survey(witnesses)) instanceof Procedure.Done(Table loaded)) {
+      requireOwn(loaded);
+      loadedSet = Optional.of(loaded.set());
+      survivors.ids().forEach(node -> use(node, loaded.set()));
+    } else {
+      try {
+        Table loaded =
+            WitnessReset.forRecovery(survivors.cluster(), survivors.secret(), newWitnesses);
+        loadedSet = Optional.of(loaded.set());
+      } catch (Exit failure) {
+        throw refusalFor(failure);
       }
-      successor = Optional.of(sighting.position().successor());
-      sighting = sight(witness());
     }
-    return sighting;
   }
 
-  private Sighting sight(String witness) {
-    if (witness.equals(Witness.NONE)) {
-      return new Sighting(witness, WitnessPosition.UNCLAIMED, System.nanoTime());
-    }
-    int first = survivors.ids().getFirst();
-    Reply reply = survivors.send(first, List.of("GENERATION", "WITNESS", witness));
-    if (reply instanceof Reply.Failure(String problem)) {
-      throw unusable(witness, problem.replaceFirst("^ERR ", ""));
-    }
-    WitnessPosition position = Survivors.read(first, reply, WitnessPosition.class);
-    if (newWitness.isEmpty() && position.equals(WitnessPosition.UNCLAIMED)) {
-      throw unusable(witness, "it holds no record of this cluster");
-    }
-    return new Sighting(witness, position, System.nanoTime());
+  private void use(int node, WitnessSet set) {
+    List<String> order = List.of("WITNESS", "USE", Encoded.of(set).base64());
+    survivors.callThroughRestart(node, order, Encoded.class);
   }
 
-  private Exit unusable(String witness, String problem) {
-    return refusal(
-        "node %d cannot use the witness %s: %s. Bring it back, or name another with --witness FOLDER"
-            .formatted(survivors.ids().getFirst(), witness, problem));
+  private void requireOwn(Table witnessed) {
+    if (!witnessed.founding().id().equals(survivors.cluster().config().founding().id())) {
+      throw refusal(
+          "the witnesses belong to another cluster, of founding " + witnessed.founding().id());
+    }
+  }
+
+  /** Has every survivor store a new generation as pending, and returns it. */
+  private long prepareAfter(Table witnessed) {
+    requireOwn(witnessed);
+    long parent = reports.get(survivors.ids().getFirst()).state().current().id();
+    long highest =
+        states().mapToLong(GenerationState::highestKnown).reduce(witnessed.generation(), Math::max);
+    long id = Generation.idAfter(highest, new SecureRandom().nextLong());
+    for (int node : survivors.ids()) {
+      require(
+          ask(node, "PREPARE", parent, witnessed.generation(), id).state().pending().contains(id),
+          node);
+    }
+    return id;
+  }
+
+  private static Table run(Procedure procedure, WitnessClient client) throws InterruptedException {
+    try {
+      return WitnessProcedures.run(client, procedure);
+    } catch (Exit failure) {
+      throw refusalFor(failure);
+    }
+  }
+
+  private static Exit refusalFor(Exit failure) {
+    return refusal(failure.getMessage().replaceFirst("\\.$", ""));
   }
 
   private static Exit refusal(String reason) {
@@ -326,10 +257,11 @@ final class GenerationChange {
     }
   }
 
+  /** Under new witnesses a running node starts again, to have its disk judged. */
   private GenerationReport ask(int node, Object... step) {
-    return survivors.call(
-        node,
-        Stream.concat(Stream.of("GENERATION"), Stream.of(step)).toList(),
-        GenerationReport.class);
+    List<?> words = Stream.concat(Stream.of("GENERATION"), Stream.of(step)).toList();
+    return newWitnesses.isEmpty()
+        ? survivors.call(node, words, GenerationReport.class)
+        : survivors.callThroughRestart(node, words, GenerationReport.class);
   }
 }

@@ -1,11 +1,11 @@
 package dev.piecewise.store.admin;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.server.monitor.HotKeys;
-import dev.piecewise.store.server.monitor.IdLists;
-import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.frontend.monitor.HotKeys;
+import dev.piecewise.store.node.monitor.IdLists;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.HexFormat;

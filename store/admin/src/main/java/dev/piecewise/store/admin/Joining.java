@@ -1,9 +1,9 @@
 package dev.piecewise.store.admin;
 
 import dev.piecewise.runtime.net.ClusterSecret;
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.Connectivity;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.Connectivity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package dev.piecewise.store.admin;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.backup.KeySource;
 import dev.piecewise.store.client.LedgerAccounts;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.server.node.KeySource;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;

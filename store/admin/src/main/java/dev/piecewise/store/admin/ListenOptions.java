@@ -1,8 +1,8 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.backup.BackupManifest;
-import dev.piecewise.store.server.node.ClusterConfig.Member;
-import dev.piecewise.store.server.node.Connectivity;
+import dev.piecewise.store.backup.BackupManifest;
+import dev.piecewise.store.node.ClusterConfig.Member;
+import dev.piecewise.store.node.Connectivity;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

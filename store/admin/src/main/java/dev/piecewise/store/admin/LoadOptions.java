@@ -1,8 +1,8 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.node.BulkLoader;
-import dev.piecewise.store.server.node.CommandFiles;
-import dev.piecewise.store.server.node.KeySource;
+import dev.piecewise.store.backup.KeySource;
+import dev.piecewise.store.node.BulkLoader;
+import dev.piecewise.store.node.CommandFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,10 +1,12 @@
 package dev.piecewise.store.admin;
 
 import dev.piecewise.store.admin.Status.Health;
-import dev.piecewise.store.server.node.BulkLoader;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.KeySource;
-import dev.piecewise.store.server.node.NodeReport;
+import dev.piecewise.store.backup.KeySource;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.BulkLoader;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.NodeReport;
+import dev.piecewise.store.node.Witnesses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -22,7 +24,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A cluster on this machine, with a process for each node. */
+/** A cluster on this machine, with a process for each node and each witness. */
 public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure tenure) {
   /** How long the nodes that are started through this object run. */
   enum Tenure {
@@ -32,6 +34,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
 
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
   private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(20);
+  private static final Duration WARMING_LIMIT = Duration.ofMinutes(1);
   private static final Duration ELECTION_LIMIT = Duration.ofSeconds(10);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
   private static final Duration POLL = Duration.ofMillis(100);
@@ -50,7 +53,10 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
         Tenure.UNTIL_STOPPED);
   }
 
-  /** Founds a cluster or resumes the one that is there, and returns once every shard serves. */
+  /**
+   * Founds a cluster or resumes the one that is there, and returns once every shard serves, and any
+   * keys that it has loaded are in the caches.
+   */
   static LocalCluster up(
       ClusterFolder folder, ShapeOptions shape, Optional<KeySource> keys, Tenure tenure)
       throws IOException, InterruptedException {
@@ -62,6 +68,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       cluster.provideSecret();
       if (before.isEmpty()) {
         Ports.requireFree(cluster.config.nodes());
+        Ports.requireFreeAt(cluster.config.witnesses());
         cluster.heapFor(cluster.ids().size(), 0);
         folder.found(cluster.config, keys);
       } else if (!name.equals(shaped.name())) {
@@ -69,8 +76,9 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
             Exit.BAD_INPUT, "only a new cluster is loaded, and this one was not founded so.");
       } else if (!before.get().equals(cluster.config)) {
         if (NodeProcess.allOf(folder, cluster.ids()).isEmpty()) {
+          cluster.witnesses().killAll();
           Ports.requireFree(cluster.config.nodes());
-          Folders.writeConfig(folder.configFile(), cluster.config);
+          cluster.describeAfter(before.get());
         } else if (before.get().withoutHttp().equals(cluster.config.withoutHttp())) {
           // An earlier release's folder gains its HTTP addresses once all of it has stopped.
           cluster = new LocalCluster(folder, before.get(), tenure);
@@ -81,13 +89,29 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       }
       cluster.launch(cluster.config.ids());
       cluster.awaitServing();
+      if (keys.isPresent()) {
+        cluster.await(
+            WARMING_LIMIT, status -> status.nodes().stream().noneMatch(Status.Node::cold));
+      }
       return cluster;
     }
   }
 
+  /** Stores this description in place of another, while nothing runs. */
+  private void describeAfter(ClusterConfig before) throws IOException {
+    if (before.witnesses().isEmpty()) {
+      new FirstWitnesses(folder).expect();
+    }
+    Folders.writeConfig(folder.configFile(), config);
+  }
+
+  public LocalWitnesses witnesses() {
+    return new LocalWitnesses(folder, config, tenure);
+  }
+
   /** Founds a cluster from a backup, and leaves it stopped. */
   static LocalCluster restore(ClusterFolder folder, ShapeOptions shape, KeySource backup)
-      throws IOException {
+      throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
       if (folder.config().isPresent()) {
         throw new Exit(
@@ -108,11 +132,17 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   }
 
   /** No data depends on the secret, but nodes that are running do. */
-  private void provideSecret() throws IOException {
+  private void provideSecret() throws IOException, InterruptedException {
     if (isStopped()) {
-      folder.settleSecret();
+      settleSecret();
     }
     requireSecretOfRunningNodes();
+  }
+
+  /** Witnesses that have outlived the nodes may have another secret. */
+  private void settleSecret() throws IOException, InterruptedException {
+    folder.settleSecret();
+    witnesses().killStrangers();
   }
 
   void requireSecretOfRunningNodes() {
@@ -194,9 +224,9 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   public void start(int id) throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
       if (folder.givenSecret().isPresent() && isStopped()) {
-        folder.settleSecret();
+        settleSecret();
       }
-      LocalCluster cluster = this;
+      LocalCluster cluster = withWitnesses();
       if (config.node(id).removed() && !survey().config().node(id).removed()) {
         cluster = new LocalCluster(folder, in(folder).config.withMembers(List.of(id)), tenure);
         Folders.writeConfig(folder.configFile(), cluster.config);
@@ -205,6 +235,30 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
         throw new Exit(Exit.BAD_INPUT, "node " + id + " has been removed from the cluster.");
       }
     }
+  }
+
+  /** Starts one witness on whatever its folder holds, and returns once it listens. */
+  public void startWitness(int id) throws IOException, InterruptedException {
+    try (var _ = folder.lock()) {
+      if (folder.givenSecret().isPresent() && isStopped()) {
+        settleSecret();
+      }
+      LocalWitnesses witnesses = withWitnesses().witnesses();
+      witnesses.start(List.of(witnesses.address(id)));
+    }
+  }
+
+  /** The folder of an earlier release gets its first witness once all of it has stopped. */
+  private LocalCluster withWitnesses() throws IOException {
+    if (!config.witnesses().isEmpty()) {
+      return this;
+    } else if (isInUse()) {
+      throw new Exit(Exit.BAD_INPUT, "an earlier release runs in this folder: stop it with down.");
+    }
+    var named =
+        new LocalCluster(folder, config.withWitnesses(List.of(witnesses().address(0))), tenure);
+    named.describeAfter(config);
+    return named;
   }
 
   /** Notes that the directory has removed a node, so that it is not started again. */
@@ -223,7 +277,10 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     }
   }
 
-  /** Stops every node, by force if need be. That loses nothing: start-up is always recovery. */
+  /**
+   * Stops every node, by force if need be, and then the witnesses. That loses nothing: start-up is
+   * always recovery.
+   */
   public void down() throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
       NodeProcess.allOf(folder, ids()).forEach(ProcessHandle::destroy);
@@ -235,6 +292,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
               "a node in " + folder.path() + " still runs: stop it where it was started.");
         }
       }
+      witnesses().killAll();
     }
   }
 
@@ -272,7 +330,28 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   }
 
   Status statusBy(ClusterSnapshot clusterSnapshot) {
-    return clusterSnapshot.status(id -> process(id).map(ProcessHandle::pid), folder::data);
+    Status status = clusterSnapshot.status(id -> process(id).map(ProcessHandle::pid), folder::data);
+    return status.withWitnesses(status.witnesses().stream().map(this::withProcess).toList());
+  }
+
+  private WitnessStatus withProcess(WitnessStatus seen) {
+    return witnesses().idsAt(List.of(Address.parse(seen.address()))).stream()
+        .map(id -> seen.runBy(witnesses().process(id)))
+        .findFirst()
+        .orElse(seen);
+  }
+
+  /** Ends the verb if no wait can help, since most of the witnesses have lost their folders. */
+  private void requireFilledWitnesses() {
+    Status status = WitnessProcedures.askedDirectly(status(), config, folder.secretFile().read());
+    if (WitnessStatus.needReset(status.witnesses())) {
+      throw new Exit(
+          Exit.FAILED,
+          "the nodes run, but %s Put the witnesses' folders back, or if no node's disk has gone back, run `witness reset %s --old-are-off`."
+              .formatted(
+                  status.witnessProblem().reason(),
+                  String.join(",", Witnesses.addressesOf(config))));
+    }
   }
 
   /** The first status that satisfies a condition, if one does within a time. */
@@ -291,6 +370,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   private void awaitServing() throws InterruptedException {
     Instant deadline = Instant.now().plus(paced(START_LIMIT));
     while (await(ELECTION_LIMIT, status -> status.count(Health.UNAVAILABLE) == 0).isEmpty()) {
+      requireFilledWitnesses();
       Status status = status();
       for (Status.Shard shard : status.shards()) {
         if (shard.state() == Health.UNAVAILABLE
@@ -333,19 +413,22 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   }
 
   /**
-   * Waits until each of these nodes answers or has exited with 0, and returns the latter. If one
-   * cannot start, stops those that it started.
+   * Waits until each of these nodes answers or has exited with 0, and returns the latter. It first
+   * revives any dead witness. If a node cannot start, it stops those that it started.
    */
   private List<Integer> startAndAwait(List<Integer> ids) throws IOException, InterruptedException {
     Map<Integer, Process> spawned = new HashMap<>();
+    Map<Integer, Process> revived = new HashMap<>();
     Instant deadline = Instant.now().plus(paced(START_LIMIT));
     boolean launched = false;
     try {
       var wanted = new ArrayList<>(ids);
       List<Integer> silent = silentAmong(wanted);
       List<Integer> absent = silent.stream().filter(id -> process(id).isEmpty()).toList();
-      folder.provideWitness(config, absent);
       Heap heap = silent.isEmpty() ? null : heapFor(absent.size(), 0);
+      revived.putAll(witnesses().spawn(config.witnesses()));
+      witnesses().awaitListening(revived);
+      new FirstWitnesses(folder).fillIfDue(witnesses());
       while (!silent.isEmpty()) {
         for (int id : silent) {
           if (!keepStarting(id, heap, spawned)) {
@@ -359,6 +442,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
         Thread.sleep(paced(POLL));
         silent = silentAmong(wanted);
       }
+      pinFounders(spawned);
       launched = true;
       return ids.stream().filter(id -> !wanted.contains(id)).toList();
     } finally {
@@ -367,6 +451,19 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
         for (Process process : spawned.values()) {
           process.waitFor();
         }
+        if (isStopped()) {
+          witnesses().kill(List.copyOf(revived.keySet()));
+        }
+      }
+    }
+  }
+
+  /** A node starts on all cores. One that joined later stays so, since the others have theirs. */
+  private void pinFounders(Map<Integer, Process> spawned) throws IOException, InterruptedException {
+    int founders = (int) config.nodes().stream().takeWhile(member -> !member.joined()).count();
+    for (Map.Entry<Integer, Process> node : spawned.entrySet()) {
+      if (node.getKey() < founders && node.getValue().isAlive()) {
+        new NodeProcess(folder, node.getKey()).pin(node.getValue().toHandle(), founders);
       }
     }
   }
@@ -434,7 +531,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     }
   }
 
-  private static boolean awaitGone(BooleanSupplier remains) throws InterruptedException {
+  static boolean awaitGone(BooleanSupplier remains) throws InterruptedException {
     Instant deadline = Instant.now().plus(STOP_LIMIT);
     while (remains.getAsBoolean()) {
       if (Instant.now().isAfter(deadline)) {

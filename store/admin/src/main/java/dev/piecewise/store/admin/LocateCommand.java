@@ -1,7 +1,7 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.server.node.Json;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,24 +1,34 @@
 package dev.piecewise.store.admin;
 
 import dev.piecewise.store.contracts.shard.AttemptId;
-import dev.piecewise.store.server.node.AttemptEvidence;
-import dev.piecewise.store.server.node.AttemptEvidence.Kind;
+import dev.piecewise.store.recovery.AttemptEvidence;
+import dev.piecewise.store.recovery.AttemptEvidence.Kind;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * The votes in a damaged shard's log beyond its table. A forced restart applies them, but they may
- * be a deposed leader's, whose successor voted otherwise. So none is evidence. A decision there is,
- * since it follows from committed votes.
+ * The votes in a damaged shard's log beyond what is known to have committed. A forced restart
+ * applies them, but they may be a deposed leader's, whose successor voted otherwise. So none is
+ * evidence. A decision there is, since it follows from committed votes. A write within the shard
+ * may be a deposed leader's too.
  */
 final class LogTail {
   private final Set<AttemptId> refused = new HashSet<>();
   private final Set<AttemptId> undecided = new HashSet<>();
-  private final Map<Integer, AttemptId> seats = new HashMap<>();
+  private final Map<Integer, AttemptId> rowNumbers = new HashMap<>();
+
+  private final List<AttemptEvidence.LocalWrites> writes = new ArrayList<>();
+
+  List<AttemptEvidence.LocalWrites> writes() {
+    return writes;
+  }
 
   void add(AttemptEvidence page) {
+    writes.addAll(page.writes());
     for (AttemptEvidence.Sign sign : page.signs()) {
       if (sign.kind() == Kind.NO) {
         refused.add(sign.attempt());
@@ -26,9 +36,9 @@ final class LogTail {
         undecided.add(sign.attempt());
       }
     }
-    for (AttemptEvidence.Seat seat : page.seats()) {
-      AttemptId former = seats.put(seat.number(), seat.holder());
-      if (former != null && !former.equals(seat.holder())) {
+    for (AttemptEvidence.RowHolder rowNumber : page.rowNumbers()) {
+      AttemptId former = rowNumbers.put(rowNumber.number(), rowNumber.holder());
+      if (former != null && !former.equals(rowNumber.holder())) {
         undecided.remove(former);
       }
     }

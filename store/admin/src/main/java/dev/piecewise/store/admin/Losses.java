@@ -1,18 +1,23 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.admin.ForcedRecovery.Loss;
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.IdFence;
 import dev.piecewise.store.contracts.shard.SlotRange;
-import dev.piecewise.store.participant.RestoredHistory;
 import dev.piecewise.store.participant.ShardRow.CollectedRange;
-import dev.piecewise.store.server.node.AttemptEvidence;
-import dev.piecewise.store.server.node.AttemptEvidence.Kind;
-import dev.piecewise.store.server.node.AttemptEvidence.Sign;
-import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
+import dev.piecewise.store.recovery.AttemptEvidence;
+import dev.piecewise.store.recovery.AttemptEvidence.Kind;
+import dev.piecewise.store.recovery.AttemptEvidence.LocalWrites;
+import dev.piecewise.store.recovery.AttemptEvidence.Sign;
+import dev.piecewise.store.recovery.RecoveryState.ReplicaLog;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +37,8 @@ import java.util.stream.Stream;
  * Works out what forcing will give up, from the replicas that the shards will go on with. A
  * transaction is given up if any shard shows it, and it has a part on a damaged shard that has
  * neither a vote on it nor has forgotten it. Nobody knows whether its client was answered. A vote
- * in a {@link LogTail} does not count, unless another shard shows how the attempt has ended.
+ * in a {@link LogTail} does not count, unless another shard shows how the attempt has ended. What
+ * no record shows is left to a fence: see {@link HistoryCoverage}.
  */
 final class Losses {
   /** An empty shard has lost every transaction whose id is still kept, and they may be millions. */
@@ -40,13 +46,13 @@ final class Losses {
 
   private static final int UNLISTED_AT_A_TIME = 10_000;
 
-  private static final String UNLESS_IN_HISTORY =
-      "except for TXNs that this cluster ran at version 2 or later, while their ids are kept";
+  private static final int MOST_KEYS_NAMED = 1_000;
 
   /**
-   * A transaction that is aborted, or stays applied on only some of its shards.
+   * A transaction that is aborted, or stays applied on only some of its shards. Or it is one within
+   * a shard, which is applied though it may have been refused.
    *
-   * @param began null if it is from before a restore. Its slots are then unknown, but for its id's
+   * @param attempt null for one within a shard
    * @param id the client's, or null if it has none or no shard still knows it
    * @param idHex the same in hexadecimal, since an id need not be text
    * @param slots at least one for each of its parts that is known
@@ -64,9 +70,10 @@ final class Losses {
       List<Integer> inDoubtOn,
       SortedMap<Integer, SortedSet<String>> keys) {
     String sentence() {
-      if (began == null) {
-        return "UNCERTAIN: from before the restore, so it may have had parts on shards %s, which have lost them: id %s."
-            .formatted(lostOn, id);
+      if (attempt == null) {
+        return ("UNCERTAIN: whole, but shard %d may never have committed it, so its client may have"
+                + " been told otherwise: id %s. It began at about %s.")
+            .formatted(inDoubtOn.getFirst(), id, began);
       }
       return "UNCERTAIN: %s: %s, %s. It began at %s, in slots %s."
           .formatted(
@@ -93,8 +100,15 @@ final class Losses {
    *
    * @param votesForgottenBefore null, unless others have forgotten votes that this shard may lack
    * @param tooMany whether the list was cut short
+   * @param keysInDoubt those of the writes within the shard in its {@link LogTail}
    */
-  record Unknown(int shard, int first, int last, String votesForgottenBefore, boolean tooMany) {
+  record Unknown(
+      int shard,
+      int first,
+      int last,
+      String votesForgottenBefore,
+      boolean tooMany,
+      List<String> keysInDoubt) {
     List<String> sentences() {
       String start = "UNKNOWN: in slots %d-%d of shard %d, recover ".formatted(first, last, shard);
       var lines = new ArrayList<String>();
@@ -102,15 +116,19 @@ final class Losses {
           start
               + "cannot know of lost writes that have left no vote or id on any surviving replica."
               + " Nor can it know of transactions whose keys a split has since put on different"
-              + " shards, "
-              + UNLESS_IN_HISTORY
-              + ". A write within this shard that only its survivor had logged takes effect whole,"
-              + " whatever its client was told.");
+              + " shards, except for TXNs whose ids are kept.");
+      if (!keysInDoubt.isEmpty()) {
+        lines.add(
+            start
+                + "applies the last writes of its survivor's log whole, though they may never have"
+                + " committed, whatever their clients were told: keys "
+                + keysInDoubt
+                + (keysInDoubt.size() < MOST_KEYS_NAMED ? "." : ", and perhaps more."));
+      }
       if (votesForgottenBefore != null) {
         lines.add(
             start
-                + "cannot know what is left half applied, "
-                + UNLESS_IN_HISTORY
+                + "cannot know what is left half applied, except for TXNs whose ids are kept"
                 + ": the other shards have forgotten their votes from before "
                 + votesForgottenBefore
                 + ".");
@@ -153,13 +171,13 @@ final class Losses {
    */
   private record Kept(
       long forgottenBelow,
-      Set<CollectedRange> thinned,
+      Set<CollectedRange> collected,
       Set<AttemptId> votes,
       Set<AttemptId> inDoubt) {
     boolean has(Sign sign) {
       return sign.attempt().stamp() < forgottenBelow
           || votes.contains(sign.attempt())
-          || thinned.stream().anyMatch(it -> it.drops(sign.attempt(), sign.slots()));
+          || collected.stream().anyMatch(it -> it.drops(sign.attempt(), sign.slots()));
     }
   }
 
@@ -168,11 +186,15 @@ final class Losses {
   private final ForcedRecovery.Listener listener;
   private final Set<Damaged> listed = new HashSet<>();
   private final Set<Record> told = new HashSet<>();
+  private final long deadlinesBelowMillis;
+  private IdFence fence = IdFence.NONE;
 
   Losses(
       BiFunction<Integer, List<?>, AttemptEvidence> nodes,
       Retractor retractor,
+      Duration retention,
       ForcedRecovery.Listener listener) {
+    deadlinesBelowMillis = Instant.now().plus(retention).toEpochMilli();
     this.nodes = nodes;
     this.retractor = retractor;
     this.listener = listener;
@@ -184,6 +206,11 @@ final class Losses {
         .map(it -> it instanceof Transaction transaction ? transaction.idHex() : null)
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  /** Covers the ids that it cannot list. */
+  IdFence fence() {
+    return fence;
   }
 
   boolean areListed(List<SurvivingReplicas> groups) {
@@ -202,7 +229,9 @@ final class Losses {
     long leastStamp = kept.values().stream().mapToLong(Kept::forgottenBelow).min().orElseThrow();
     var search = new Search(kept, unlisted);
     long forgottenBelow = 0;
-    var thinned = new HashSet<CollectedRange>();
+    var collected = new HashSet<CollectedRange>();
+    var coverage = new HistoryCoverage(deadlinesBelowMillis);
+    var tails = new HashMap<Integer, LogTail>();
     for (SurvivingReplicas shard : groups) {
       Optional<Source> source = shard.group().slots() == null ? Optional.empty() : sourceOf(shard);
       if (source.isPresent()) {
@@ -214,32 +243,66 @@ final class Losses {
                     source.get(),
                     _ -> leastStamp,
                     AttemptEvidence.FROM_IDS,
-                    thinned,
+                    collected,
                     reader,
-                    new LogTail()));
+                    tails.computeIfAbsent(source.get().shard(), _ -> new LogTail()),
+                    coverage));
       }
     }
     if (!settleDoubts(search, groups)) {
       return;
     }
     search.passOnUnlisted();
-    search.found.keySet().removeAll(search.refused);
+    search.dropWhatNeverCommitted();
     search.found.values().stream().filter(told::add).forEach(listener::atRisk);
+    fence = fence.and(coverage.surviving());
     for (Damaged shard : damagedAmong(groups)) {
+      fence = fence.and(coverage.neededFor(shard.shard(), shard.slots(), shard.isBoundByItsNo()));
+      List<LocalWrites> writes = tails.getOrDefault(shard.shard(), new LogTail()).writes();
+      writes.stream()
+          .flatMap(it -> transactionsIn(it, shard.shard()))
+          .filter(told::add)
+          .forEach(listener::atRisk);
       long goneBelow =
-          thinned.stream()
+          collected.stream()
               .filter(it -> !it.keepsAll(shard.slots()))
               .mapToLong(CollectedRange::below)
               .reduce(forgottenBelow, Math::max);
       String gap = goneBelow > kept.get(shard).forgottenBelow() ? timeOf(goneBelow) : null;
       var unknown =
           new Unknown(
-              shard.shard(), shard.slots().first(), shard.slots().last(), gap, search.tooMany);
+              shard.shard(),
+              shard.slots().first(),
+              shard.slots().last(),
+              gap,
+              search.tooMany,
+              writes.stream()
+                  .flatMap(it -> it.keys().stream())
+                  .distinct()
+                  .limit(MOST_KEYS_NAMED)
+                  .toList());
       if (told.add(unknown)) {
         listener.unknown(unknown);
       }
       listed.add(shard);
     }
+  }
+
+  private static Stream<Transaction> transactionsIn(LocalWrites writes, int shard) {
+    return writes.idsHex().stream()
+        .map(
+            hex -> {
+              Bytes id = Bytes.wrap(HexFormat.of().parseHex(hex));
+              return new Transaction(
+                  null,
+                  timeOf(writes.stamp()),
+                  id.utf8(),
+                  hex,
+                  List.of(Slots.of(id)),
+                  List.of(),
+                  List.of(shard),
+                  new TreeMap<>());
+            });
   }
 
   /** Returns whether every yes that would make an aborted attempt commit has been retracted. */
@@ -282,6 +345,10 @@ final class Losses {
   private static final class Search {
     final SortedMap<AttemptId, Transaction> found = new TreeMap<>();
     final Set<AttemptId> refused = new HashSet<>();
+    final Set<AttemptId> aborted = new HashSet<>();
+
+    /** Those of the found that may take effect somewhere, even if some shard has aborted them. */
+    final Set<AttemptId> mayApply = new HashSet<>();
 
     /** The signs of the attempts in doubt, which are weighed once all are known. */
     final Map<AttemptId, List<Shown>> doubts = new TreeMap<>();
@@ -295,6 +362,12 @@ final class Losses {
       this.kept = kept;
       this.unlisted = unlisted;
       kept.values().forEach(it -> it.inDoubt().forEach(id -> doubts.put(id, new ArrayList<>())));
+    }
+
+    void dropWhatNeverCommitted() {
+      found
+          .keySet()
+          .removeIf(it -> refused.contains(it) || (aborted.contains(it) && !mayApply.contains(it)));
     }
 
     void passOnUnlisted() {
@@ -320,9 +393,7 @@ final class Losses {
       }
       List<Integer> lostOn =
           kept.keySet().stream()
-              .filter(
-                  it ->
-                      isRestored(attemptId) || sign.slots().stream().anyMatch(it.slots()::contains))
+              .filter(it -> sign.slots().stream().anyMatch(it.slots()::contains))
               .filter(it -> !kept.get(it).has(sign))
               // It may have committed this since its votes were read.
               .filter(it -> !(it.shard() == shard && it.serving()))
@@ -339,12 +410,18 @@ final class Losses {
       if (lostOn.isEmpty() && inDoubtOn.isEmpty()) {
         return;
       } else if (before == null && found.size() == MOST_LISTED) {
-        if (isRestored(attemptId) || !isRestored(found.firstKey())) {
-          leaveOut(refused.contains(attemptId) ? null : sign.idHex());
-          return;
-        }
-        // One that is known to be lost takes the place of one that only may be.
-        leaveOut(found.pollFirstEntry().getValue().idHex());
+        leaveOut(refused.contains(attemptId) ? null : sign.idHex());
+        return;
+      }
+      if (sign.kind() == Kind.ABORTED) {
+        aborted.add(attemptId);
+      }
+      // An abort may be an earlier recovery's guess, and a shard that was not read may have a yes.
+      if (sign.kind() == Kind.OUTCOME
+          || !inDoubtOn.isEmpty()
+          || kept.keySet().stream()
+              .anyMatch(it -> lostOn.contains(it.shard()) && !it.isBoundByItsNo())) {
+        mayApply.add(attemptId);
       }
       SortedMap<Integer, SortedSet<String>> keys = before == null ? new TreeMap<>() : before.keys();
       keys.computeIfAbsent(shard, _ -> new TreeSet<>()).addAll(sign.keys());
@@ -354,7 +431,7 @@ final class Losses {
           attemptId,
           new Transaction(
               attemptId.toString(),
-              isRestored(attemptId) ? null : timeOf(attemptId.stamp()),
+              timeOf(attemptId.stamp()),
               namedBefore ? before.id() : sign.id(),
               namedBefore ? before.idHex() : sign.idHex(),
               slots,
@@ -373,10 +450,6 @@ final class Losses {
       }
     }
 
-    private static boolean isRestored(AttemptId attemptId) {
-      return attemptId.stamp() == RestoredHistory.STAMP;
-    }
-
     /** A shard's history has the slots of only its own part. */
     private static List<Integer> union(List<Integer> some, List<Integer> more) {
       return Stream.concat(some.stream(), more.stream()).distinct().sorted().toList();
@@ -393,7 +466,7 @@ final class Losses {
             votes.add(sign.attempt());
           }
         };
-    var thinned = new HashSet<CollectedRange>();
+    var collected = new HashSet<CollectedRange>();
     long forgottenBelow =
         shard
             .source()
@@ -403,17 +476,18 @@ final class Losses {
                         it,
                         forgotten -> forgotten,
                         AttemptEvidence.FROM_VOTES,
-                        thinned,
+                        collected,
                         reader,
-                        tail))
+                        tail,
+                        new HistoryCoverage(0)))
             .orElse(0L);
     votes.removeAll(tail.refused());
-    return new Kept(forgottenBelow, thinned, votes, tail.inDoubt());
+    return new Kept(forgottenBelow, collected, votes, tail.inDoubt());
   }
 
   /**
    * Returns the stamp below which the replica has forgotten its votes, and adds what it has
-   * thinned.
+   * collected.
    *
    * @param leastStampGiven the least stamp that is wanted, given that one as far as it is known
    */
@@ -421,9 +495,10 @@ final class Losses {
       Source source,
       LongUnaryOperator leastStampGiven,
       String firstRow,
-      Set<CollectedRange> thinned,
+      Set<CollectedRange> collected,
       Consumer<Sign> reader,
-      LogTail tail) {
+      LogTail tail,
+      HistoryCoverage coverage) {
     long forgottenBelow = 0;
     // The log goes first, since a serving shard moves its commands to the table.
     for (boolean log : List.of(true, false)) {
@@ -435,13 +510,14 @@ final class Losses {
                 log
                     ? List.of("LOG", source.shard(), leastStamp, next, source.upTo())
                     : List.of("ROWS", source.shard(), leastStamp, next));
-        boolean isTail = log && source.mayBeOverruled();
+        coverage.add(source.shard(), page.history(), log);
+        boolean isTail = log && source.mayBeOverruled() && !page.committed();
         if (isTail) {
           tail.add(page);
         }
         page.signs().stream().filter(it -> !isTail || it.kind() != Kind.NO).forEach(reader);
         forgottenBelow = Math.max(forgottenBelow, page.forgottenBelow());
-        thinned.addAll(page.thinned());
+        collected.addAll(page.collected());
         next = page.next();
       }
     }

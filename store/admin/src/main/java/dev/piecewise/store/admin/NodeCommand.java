@@ -1,25 +1,21 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.NameResolver;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.runtime.net.tls.CertificateWatch;
 import dev.piecewise.store.admin.http.HttpEndpoints;
-import dev.piecewise.store.contracts.placement.Witness;
-import dev.piecewise.store.server.backup.BackupFolder;
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.BackupKeys;
-import dev.piecewise.store.server.node.BulkLoader;
-import dev.piecewise.store.server.node.ClusterBootstrap;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.ClusterConfig.Member;
-import dev.piecewise.store.server.node.ConfigSource;
-import dev.piecewise.store.server.node.KeySource;
-import dev.piecewise.store.server.node.NodeSupervisor;
-import dev.piecewise.store.server.node.StoreNode;
-import dev.piecewise.store.server.witness.WitnessFolder;
-import dev.piecewise.store.server.witness.WitnessTaken;
+import dev.piecewise.store.backup.BackupFolder;
+import dev.piecewise.store.backup.BackupKeys;
+import dev.piecewise.store.backup.KeySource;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.BulkLoader;
+import dev.piecewise.store.node.ClusterBootstrap;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.ClusterConfig.Member;
+import dev.piecewise.store.node.ConfigSource;
+import dev.piecewise.store.node.NodeSupervisor;
+import dev.piecewise.store.node.StoreNode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -44,7 +40,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Runs one node in the foreground, for real machines.",
       "Every node gets the same description of the cluster, from a file or from flags, and the same"
-          + " secret. To make a new cluster, first run this once with --found and --witness for"
+          + " secret. To make a new cluster, first run this once with --found and --witnesses for"
           + " each node, and then start them all. A node that starts on an empty folder never"
           + " founds anything: it waits to copy its shards from the others.",
       "A new node enters a running cluster with --join, and is started the same way ever after."
@@ -89,16 +85,6 @@ public final class NodeCommand implements Callable<Integer> {
           "With --found: the backup that the new cluster begins with, the same for all founders.")
   private Path restore;
 
-  @Option(
-      names = "--witness",
-      paramLabel = "FOLDER",
-      description =
-          "With --found: a folder that all machines share, outside every node's disk, by which the"
-              + " cluster knows disks that have gone back. With none, a restart of all nodes waits"
-              + " for resume. A cluster's only founder needs a file named piecewise-share in it, or"
-              + " in the folder above. Default: PIECEWISE_WITNESS.")
-  private String witness;
-
   /**
    * With this a node cannot outlive the process that started it. It is off since a service's input
    * is often closed from the start. Turn it on for the nodes of a test or a benchmark. There is no
@@ -112,6 +98,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Mixin private SecretOption secretOption;
   @Mixin private ListenOptions listening;
+  @Mixin private WitnessesOption witnesses;
   @Mixin private TuningOptions tuning;
   @Mixin private LoadOptions load;
 
@@ -209,11 +196,6 @@ public final class NodeCommand implements Callable<Integer> {
     if (!found && load.source().isPresent()) {
       throw new Exit(Exit.BAD_INPUT, "keys are loaded only with --found.");
     }
-    if (!found && witness != null) {
-      throw new Exit(
-          Exit.BAD_INPUT,
-          "--witness goes with --found: to name another later, run witness FOLDER.");
-    }
     if (found && config.founding() != null) {
       throw new Exit(
           Exit.BAD_INPUT,
@@ -233,10 +215,10 @@ public final class NodeCommand implements Callable<Integer> {
       if (backup.isPresent()) {
         listening.requireLoginsOf(backup.get().manifest(), config.connectivity(), self);
       }
-      String location = prepareWitness(config);
+      witnesses.requireForFounding(config);
       try (BulkLoader bulkLoader =
           keysFor(config, backup).map(keys -> pack(config, id, keys)).orElse(null)) {
-        StoreNode.found(config, id, data, location, Optional.ofNullable(bulkLoader));
+        StoreNode.found(config, id, data, Optional.ofNullable(bulkLoader));
       }
       out.printf("Founded node %d of %s in %s.%n", id, config.name(), data);
       return Exit.HELD;
@@ -262,11 +244,8 @@ public final class NodeCommand implements Callable<Integer> {
     ClusterConfig approved =
         config.withConnectivity(listening.approve(config.connectivity(), self));
     approved.connectivity().nodeTls().ifPresent(CertificateWatch::start);
-    var clusterBootstrap =
-        new ClusterBootstrap(
-            approved, id, data, clusterSecret, node -> describedAt(node, approved));
-    // A node that has joined takes its description from the very folder that is in question.
-    Optional<ClusterConfig> founded = clusterBootstrap.run(joining != null, ended::isDone);
+    Optional<ClusterConfig> founded =
+        new ClusterBootstrap(approved, id, data, clusterSecret).run(ended::isDone);
     if (founded.isEmpty()) {
       return Exit.HELD;
     }
@@ -289,49 +268,8 @@ public final class NodeCommand implements Callable<Integer> {
             Transport.describe());
     TerminationSignal.exitAfter(() -> current.get().stopGracefully());
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
-    clusterBootstrap.awaitConfirmation(ended::isDone);
     ended.get();
     return Exit.HELD;
-  }
-
-  private static Optional<ClusterConfig> describedAt(Address node, ClusterConfig own) {
-    try {
-      return Optional.of(ClusterSnapshot.configAt(node, own.connectivity()));
-    } catch (Exit _) {
-      return Optional.empty();
-    }
-  }
-
-  /** Returns its location. */
-  private String prepareWitness(ClusterConfig config) {
-    String given =
-        witness == null ? System.getenv().getOrDefault("PIECEWISE_WITNESS", "") : witness;
-    if (given.isEmpty()) {
-      throw new Exit(
-          Exit.BAD_INPUT,
-          "name the new cluster's witness with --witness or PIECEWISE_WITNESS: a folder that all"
-              + " machines share, outside every node's disk. With --witness none, a restart of all"
-              + " nodes waits for resume.");
-    }
-    Optional<Path> folder = WitnessArgument.folderOf(given, List.of(data));
-    if (folder.isEmpty()) {
-      return Witness.NONE;
-    }
-    try {
-      var share = new WitnessShare(folder.get(), Path.of("/"));
-      share.requireMounted(data);
-      // Several founders show by the first one's claim that their machines share the folder.
-      if (config.founders().size() == 1) {
-        share.requireMarked();
-      }
-      WitnessFolder.prepare(folder.get());
-      return folder.get().toString();
-    } catch (WitnessTaken taken) {
-      throw new Exit(Exit.BAD_INPUT, taken.getMessage() + ". " + WitnessTaken.ADVICE);
-    } catch (IOException failure) {
-      throw new Exit(
-          Exit.BAD_INPUT, "cannot use the witness: " + DurableFiles.explain(failure) + ".");
-    }
   }
 
   private BackupFolder openBackup(Path folder) {
@@ -377,7 +315,8 @@ public final class NodeCommand implements Callable<Integer> {
   }
 
   private ClusterConfig tuned(ClusterConfig given) {
-    return given
+    return witnesses
+        .applyTo(given)
         .withTuning(tuning.applyTo(given.tuning()))
         .withConnectivity(listening.applyTo(given.connectivity()));
   }

@@ -4,13 +4,13 @@ import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
-/** Runs {@code piecewise node} from a class path that holds only the product. */
+/** Runs a node or a witness from a class path that holds only the product. */
 @Command(
     name = "piecewise",
     mixinStandardHelpOptions = true,
     version = CommandLines.VERSION,
     scope = ScopeType.INHERIT,
-    subcommands = NodeCommand.class)
+    subcommands = {NodeCommand.class, WitnessCommand.class})
 public final class NodeMain {
   /** The environment variable in which the launcher names that class path. */
   public static final String CLASS_PATH_VARIABLE = "PIECEWISE_NODE_CLASSPATH";

@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
       RecoverCommand.class,
       UpgradeCommand.class,
       AclCommand.class,
+      GuardCommand.class,
       AddCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

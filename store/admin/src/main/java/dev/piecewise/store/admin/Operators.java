@@ -1,15 +1,15 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.Endpoints;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Dialler;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.Connectivity;
-import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.OperatorToken;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.Connectivity;
+import dev.piecewise.store.node.OperatorToken;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;

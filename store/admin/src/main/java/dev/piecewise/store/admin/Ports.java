@@ -1,7 +1,7 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.ClusterConfig.Member;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.ClusterConfig.Member;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.time.Duration;
@@ -24,6 +24,8 @@ public final class Ports {
    */
   private static final String HTTP_HOST = "127.0.0.80";
 
+  private static final String WITNESS_SUBNET = "127.0.70.";
+
   /** A process that was just killed holds its ports for a moment more. */
   private static final Duration GRACE = Duration.ofSeconds(2);
 
@@ -39,13 +41,30 @@ public final class Ports {
         .withHttp(new Address(HTTP_HOST, firstPort + id));
   }
 
+  /** Each witness has a loopback address of its own too, and another for HTTP. */
+  static Address witness(int id, int firstPort) {
+    return new Address(WITNESS_SUBNET + (1 + id), firstPort + PEER_PORT_DISTANCE);
+  }
+
+  static Address httpOfWitness(int id, int firstPort) {
+    return new Address("127.0.71." + (1 + id), firstPort);
+  }
+
+  /** Where a witness is once its local cluster has another first port. */
+  static Address moved(Address witness, int formerPort, int firstPort) {
+    return witness.host().startsWith(WITNESS_SUBNET)
+            && witness.port() == formerPort + PEER_PORT_DISTANCE
+        ? new Address(witness.host(), firstPort + PEER_PORT_DISTANCE)
+        : witness;
+  }
+
   /** A value for {@code --port} at which a cluster of this size finds every address free. */
   public static int freeFor(int nodes) {
     for (int attempt = 0; attempt < 100; attempt++) {
       // Below the ports that the system hands to outgoing connections.
       int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
       var members = IntStream.range(0, nodes).mapToObj(id -> member(id, port, false)).toList();
-      if (addresses(members).allMatch(Ports::isFree)) {
+      if (addresses(members).allMatch(Ports::isFree) && isFree(witness(0, port))) {
         return port;
       }
     }
@@ -53,8 +72,12 @@ public final class Ports {
   }
 
   static void requireFree(List<Member> members) {
+    requireFreeAt(addresses(members).toList());
+  }
+
+  static void requireFreeAt(List<Address> addresses) {
     Instant deadline = Instant.now().plus(GRACE);
-    for (Address address : addresses(members).toList()) {
+    for (Address address : addresses) {
       while (!isFree(address)) {
         if (Instant.now().isAfter(deadline)) {
           throw new Exit(

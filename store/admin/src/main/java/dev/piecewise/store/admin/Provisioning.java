@@ -2,7 +2,7 @@ package dev.piecewise.store.admin;
 
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.Transport;
-import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.node.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,14 +1,15 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
-import dev.piecewise.store.contracts.placement.Witness;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.NodeReport;
+import dev.piecewise.store.contracts.shard.IdFence;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.identity.version.Release;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -33,7 +34,10 @@ import picocli.CommandLine.Spec;
           + " surviving replica, and lists what it gives up, or says that it cannot know."
     })
 public final class RecoverCommand implements Callable<Integer> {
-  private static final Duration TIME_TO_READ_THE_WITNESS = Duration.ofSeconds(5);
+
+  private static final String USERS_MAY_GO_BACK =
+      "USERS: a change of users or guards that neither a survivor nor a witness has is undone, so a"
+          + " deleted user or a revoked password may work again. Check acl list.";
 
   @Spec private CommandSpec spec;
 
@@ -51,20 +55,36 @@ public final class RecoverCommand implements Callable<Integer> {
       names = "--unfinished-copies",
       paramLabel = "keep|undo",
       description =
-          "For a shard of which only an unfinished copy survives. keep may leave a transaction"
-              + " half applied and unlisted. undo erases what was copied, which may be all of the"
-              + " shard. Without this, recover stops at such a shard.")
+          "For a shard of which only an unfinished copy survives. keep may leave any transaction"
+              + " half applied, so its ids get -UNCERTAIN. undo erases what was copied, which may"
+              + " be all of the shard. Without this, recover stops at such a shard.")
   private UnfinishedCopies unfinishedCopies;
 
   @Option(
-      names = "--witness",
-      paramLabel = "FOLDER",
+      names = {"--witness", "--witnesses"},
+      paramLabel = "A,B,C",
+      split = ",",
       description =
-          "The witness from now on, or none: for a copy of a cluster, or if the witness is lost.")
-  private String witness;
+          "Empty witnesses to use from now on, each HOST:PORT: for a copy of a cluster, or if most"
+              + " witnesses are lost. The former ones are left as they are.")
+  private List<String> witnesses = List.of();
+
+  @Option(
+      names = "--lost-are-off",
+      description =
+          "Your word that the lost nodes are switched off. It is needed with --witness, since new"
+              + " witnesses cannot stop them.")
+  private boolean areLostOff;
 
   @Option(names = "--list", description = "Only prints again what earlier runs have given up.")
   private boolean list;
+
+  @Option(
+      names = "--reopen",
+      description =
+          "Only has FENCED slots take new ids again. Give it once no client can resend an id from"
+              + " before the loss.")
+  private boolean reopen;
 
   @Mixin private TargetOptions target;
 
@@ -83,6 +103,7 @@ public final class RecoverCommand implements Callable<Integer> {
       List<ForcedRecovery.Forced> forced,
       List<Losses.Transaction> atRisk,
       List<Losses.Unknown> unknown,
+      IdFence fenced,
       ShardReconciliation.Report reconciliation) {}
 
   @Override
@@ -90,9 +111,20 @@ public final class RecoverCommand implements Callable<Integer> {
     ClusterSnapshot cluster = ClusterSnapshot.of(target.config()).withUnreached();
     if (cluster.reports().isEmpty()) {
       throw new Exit(Exit.FAILED, "no node of the cluster answers.");
-    } else if (list) {
-      return printEarlierRuns(new Survivors(cluster, target.secret()));
+    } else if (list || reopen) {
+      if (accepted
+          || !lost.isEmpty()
+          || !witnesses.isEmpty()
+          || unfinishedCopies != null
+          || (list && reopen)) {
+        throw new Exit(
+            Exit.BAD_INPUT,
+            (list ? "--list" : "--reopen") + " recovers nothing, so give it alone.");
+      }
+      var survivors = new Survivors(cluster, target.secret());
+      return list ? printEarlierRuns(survivors) : reopen(survivors);
     }
+    requireThisRelease(cluster);
     requireAccountedFor(cluster);
     if (!accepted) {
       throw new Exit(
@@ -100,7 +132,7 @@ public final class RecoverCommand implements Callable<Integer> {
           "recover may lose confirmed writes, and removes the lost nodes for good. Nothing has"
               + " changed: read status, and then add --accept-data-loss.");
     }
-    requireNoDoubt(cluster);
+
     PrintWriter out = spec.commandLine().getOut();
     PrintWriter progress = json ? spec.commandLine().getErr() : out;
     ClusterSecret clusterSecret = target.secret();
@@ -128,6 +160,10 @@ public final class RecoverCommand implements Callable<Integer> {
           public void forcing(ForcedRecovery.Forced group) {
             forced.add(group);
             say.accept(describe(group));
+            if (group.group() == ReplicaGroup.DIRECTORY
+                && (!witnesses.isEmpty() || group.loss() != ForcedRecovery.Loss.NONE_EXPECTED)) {
+              say.accept(USERS_MAY_GO_BACK);
+            }
           }
 
           @Override
@@ -150,12 +186,23 @@ public final class RecoverCommand implements Callable<Integer> {
             writes.sentences().forEach(say);
           }
         };
-    var generation = new GenerationChange(survivors, newWitness(cluster), say);
+    Optional<LocalCluster> local = target.local();
+    List<Address> newWitnesses = witnesses.stream().map(target::witnessAt).toList();
+    if (!newWitnesses.isEmpty()) {
+      WitnessesOption.requireEnough(cluster.config(), newWitnesses);
+      if (local.isPresent()) {
+        local.get().witnesses().start(newWitnesses);
+      }
+    }
+    var generation =
+        new GenerationChange(survivors, newWitnesses, areLostOff || lost.isEmpty(), say);
     var recovery =
         new ForcedRecovery(
             survivors, generation, lost, Optional.ofNullable(unfinishedCopies), deadline, listener);
     recovery.run();
-    Optional<LocalCluster> local = target.local();
+    if (local.isPresent() && !newWitnesses.isEmpty()) {
+      local.get().witnesses().become(newWitnesses);
+    }
     for (int node : lost) {
       if (local.isPresent()) {
         local.get().recordRemoval(node);
@@ -166,6 +213,8 @@ public final class RecoverCommand implements Callable<Integer> {
     progress.flush();
     ShardReconciliation.Report reconciliation =
         ShardReconciliation.run(cluster, clusterSecret, recovery, deadline, say);
+    IdFence fenced = recovery.fence();
+    Fences.describe(fenced).forEach(say);
     if (!unknown.isEmpty() || generation.hasBeenRecovered()) {
       progress.println(
           "This run may not have listed all that is lost or half applied: see any UNKNOWN lines,"
@@ -173,7 +222,7 @@ public final class RecoverCommand implements Callable<Integer> {
       progress.flush();
     }
     if (json) {
-      out.println(Json.write(new Report(lost, forced, atRisk, unknown, reconciliation)));
+      out.println(Json.write(new Report(lost, forced, atRisk, unknown, fenced, reconciliation)));
     } else if (reconciliation.done()) {
       out.println(reconciliation.conclusion());
     }
@@ -185,10 +234,17 @@ public final class RecoverCommand implements Callable<Integer> {
     return Exit.HELD;
   }
 
+  private int reopen(Survivors survivors) throws InterruptedException {
+    List<SlotRange> slots = new Fences(survivors).reopen(Instant.now().plus(timeout));
+    String sentence =
+        slots.isEmpty()
+            ? "No slot was closed."
+            : "Slots " + slots + " take new ids again. An id that has got -UNCERTAIN keeps it.";
+    spec.commandLine().getOut().println(json ? Json.write(Map.of("reopened", slots)) : sentence);
+    return Exit.HELD;
+  }
+
   private int printEarlierRuns(Survivors survivors) {
-    if (accepted || !lost.isEmpty() || witness != null || unfinishedCopies != null) {
-      throw new Exit(Exit.BAD_INPUT, "--list recovers nothing, so give it alone.");
-    }
     List<StoredReport.Run> runs = StoredReport.readAll(survivors);
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
@@ -202,14 +258,6 @@ public final class RecoverCommand implements Callable<Integer> {
       }
     }
     return Exit.HELD;
-  }
-
-  private Optional<String> newWitness(ClusterSnapshot cluster) {
-    List<Path> dataFolders =
-        cluster.reports().values().stream().map(it -> Path.of(it.data())).toList();
-    return Optional.ofNullable(witness)
-        .map(given -> WitnessArgument.folderOf(given, dataFolders))
-        .map(folder -> folder.map(target::locationOf).orElse(Witness.NONE));
   }
 
   /** Until then, a restart of a group that was not forced would wait for its removed member. */
@@ -231,26 +279,19 @@ public final class RecoverCommand implements Callable<Integer> {
     }
   }
 
-  /** Such a node takes part in no election, so a recovery would only wait for it. */
-  private static void requireNoDoubt(ClusterSnapshot cluster) throws InterruptedException {
-    Instant end = Instant.now().plus(TIME_TO_READ_THE_WITNESS);
-    for (ClusterSnapshot now = cluster; ; now = ClusterSnapshot.of(cluster.config())) {
-      List<Integer> nodes =
-          now.reports().values().stream()
-              .filter(it -> it.disk().lease().inDoubt())
-              .map(NodeReport::id)
-              .toList();
-      if (nodes.isEmpty()) {
-        return;
-      } else if (Instant.now().isAfter(end)) {
-        throw new Exit(
-            Exit.BAD_INPUT,
-            ("nodes %s were paused, and reach no witness that could show that they have not been"
-                    + " replaced: run resume, or restart them. Nothing has changed.")
-                .formatted(nodes));
-      }
-      Thread.sleep(ForcedRecovery.PAUSE);
-    }
+  /** An earlier release would take some steps for others, or leave them out. */
+  private static void requireThisRelease(ClusterSnapshot cluster) {
+    cluster
+        .versions()
+        .forEach(
+            (node, report) -> {
+              if (!Release.THIS.runs(report.cluster())) {
+                throw new Exit(
+                    Exit.BAD_INPUT,
+                    "node %d runs release %s: use that release's recover. Nothing has changed."
+                        .formatted(node, report.release().name()));
+              }
+            });
   }
 
   /** A node that is merely away may have the only copy of a write, or of the latest topology. */

@@ -1,10 +1,9 @@
 package dev.piecewise.store.admin;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.piecewise.store.contracts.placement.ReplicaGroup;
-import dev.piecewise.store.server.node.NodeReport;
-import dev.piecewise.store.server.node.NodeReport.Replica;
-import dev.piecewise.store.server.node.Places;
+import dev.piecewise.store.node.NodeReport;
+import dev.piecewise.store.node.NodeReport.Replica;
+import dev.piecewise.store.recovery.Places;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -27,8 +26,8 @@ public enum ReplicaCondition {
   COPIED_LOG("on a copied folder, or at a new address"),
   OLD_LOG("on a log that lacks confirmed writes"),
   UNCORROBORATED("on a log that has not been shown to agree with those of the other shards"),
-  WAITING("restarted, with neither the directory nor a witness in reach that vouches for the disk"),
-  NO_LEASE("without a lease, since no witness is in reach and a node is or was away"),
+  WAITING("restarted, on a disk for which the witnesses cannot vouch"),
+  NO_LEASE("without a lease from the witnesses"),
   RESTARTED("restarted, with no proof yet that the disk is current"),
   FENCED("fenced, because another process has run with the same id"),
   COPYING("copying the table"),
@@ -45,7 +44,7 @@ public enum ReplicaCondition {
     this.phrase = phrase;
   }
 
-  /** Judges the replica on a node that has answered, beside its fellows and their leader. */
+  /** Judges the replica on a node that has answered, beside its peers and their leader. */
   static ReplicaCondition of(
       NodeReport node, Map<Integer, Replica> byNode, Optional<Replica> leader) {
     Optional<Replica> copy = Optional.ofNullable(byNode.get(node.id()));
@@ -53,6 +52,8 @@ public enum ReplicaCondition {
       return DISK_HUNG;
     } else if (node.generation().isSuperseded()) {
       return SUPERSEDED;
+    } else if (!node.disk().hasLease()) {
+      return NO_LEASE;
     } else if (copy.isEmpty()) {
       return NOT_STARTED;
     }
@@ -68,14 +69,7 @@ public enum ReplicaCondition {
       case COPYING -> COPYING;
       case LEARNER -> LEARNER;
       case CAUGHT_UP -> {
-        // The directory needs no lease, since its changes go through the witness.
-        boolean needsLease = copy.get().shard() != ReplicaGroup.DIRECTORY;
-        if (needsLease && node.disk().lease().replaced()) {
-          yield FENCED;
-        } else if (needsLease ? node.disk().awaitsLease() : node.disk().lease().inDoubt()) {
-          yield NO_LEASE;
-        }
-        // Without a leader, any fellow that knows of a later process refuses this one's votes.
+        // Without a leader, any peer that knows of a later process refuses this one's votes.
         Collection<Replica> judges = leader.isPresent() ? List.of(leader.get()) : byNode.values();
         yield judges.stream().anyMatch(it -> copy.get().isFencedBy(it, node.id()))
             ? FENCED
@@ -99,9 +93,9 @@ public enum ReplicaCondition {
     return replica.applied() < leader.appliedEarlier() ? BEHIND : WELL;
   }
 
-  /** One that is slow to apply its log, or has no lease, may still acknowledge it. */
+  /** One that is slow to apply its log may still acknowledge it. */
   boolean countsTowardsQuorum() {
-    return this == WELL || this == BEHIND || this == NO_LEASE;
+    return this == WELL || this == BEHIND;
   }
 
   @JsonValue

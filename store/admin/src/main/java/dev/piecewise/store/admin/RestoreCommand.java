@@ -1,10 +1,10 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.store.backup.BackupFolder;
+import dev.piecewise.store.backup.BackupKeys;
+import dev.piecewise.store.backup.BackupManifest;
 import dev.piecewise.store.contracts.backup.Backup;
-import dev.piecewise.store.server.backup.BackupFolder;
-import dev.piecewise.store.server.backup.BackupManifest;
-import dev.piecewise.store.server.node.BackupKeys;
-import dev.piecewise.store.server.node.Connectivity;
+import dev.piecewise.store.node.Connectivity;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -39,7 +39,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private boolean insecure;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (where.dir == null) {
       throw new Exit(Exit.BAD_INPUT, "name the new cluster's folder with --dir.");
     } else if (secure && insecure) {
@@ -70,6 +70,9 @@ public final class RestoreCommand implements Callable<Integer> {
             cluster.config().shards(),
             cluster.config().ids().size(),
             cluster.folder().path());
+    manifest.guards().stream()
+        .map(pattern -> "Only a TXN may write " + AclLines.format(pattern))
+        .forEach(spec.commandLine().getOut()::println);
     if (isClosed) {
       spec.commandLine()
           .getOut()

@@ -1,12 +1,13 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.Json;
+import dev.piecewise.runtime.codec.Json;
+import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
@@ -19,15 +20,14 @@ import picocli.CommandLine.Spec;
     name = "resume",
     sortOptions = false,
     description = {
-      "Lets a cluster that has no witness in reach serve after a restart, or without some nodes.",
-      "It is your word that recover has not been run on nodes that are silent, that no clone has"
-          + " replaced a node that runs, and that no disk has"
-          + " gone back to a snapshot; if one may have, run recover"
-          + " instead. First start every node that can be started. It holds only until a node"
-          + " restarts."
+      "Lets restarted nodes count on their disks: after a power cut that another node has not"
+          + " survived, or when the witnesses cannot vouch for them.",
+      "It is your word that no disk has gone back to a snapshot, and that no other has stood in for"
+          + " one; if that may be so, run recover instead. First start every node that can be"
+          + " started. It gives no node a lease, and is no help to a disk that is known to be old."
     })
 public final class ResumeCommand implements Callable<Integer> {
-  /** For nodes to hear of the latest topology, to try the witness, and to elect. */
+  /** For nodes to hear of the latest topology, to try the witnesses, and to elect. */
   private static final Duration SETTLING = Duration.ofSeconds(10);
 
   private static final Duration POLL = Duration.ofMillis(100);
@@ -49,16 +49,17 @@ public final class ResumeCommand implements Callable<Integer> {
     Operators.requireSecret(cluster, target.secret());
     Resumption resumption = Resumption.of(cluster);
     long epoch = Resumption.latestEpochIn(cluster);
-    SortedMap<Integer, String> problems =
-        new WitnessRequests(cluster.config(), target.secret())
-            .askAll(
-                resumption.resumed(),
-                node -> List.of("RESUME", cluster.reports().get(node).disk().start(), epoch));
-    if (!problems.isEmpty()) {
-      throw new Exit(
-          Exit.FAILED,
-          "node %d was not resumed, since %s: run resume again."
-              .formatted(problems.firstKey(), problems.firstEntry().getValue()));
+    var nodes = new Survivors(cluster, target.secret());
+    for (int node : resumption.resumed()) {
+      var order = new ArrayList<Object>();
+      order.addAll(List.of("RESUME", cluster.reports().get(node).disk().start(), epoch));
+      order.addAll(resumption.silent());
+      if (nodes.send(node, order, "resume") instanceof Reply.Failure(String problem)) {
+        throw new Exit(
+            Exit.FAILED,
+            "node %d was not resumed, since %s: run resume again."
+                .formatted(node, problem.replaceFirst("^ERR ", "")));
+      }
     }
     boolean serves =
         resumption.resumed().isEmpty()

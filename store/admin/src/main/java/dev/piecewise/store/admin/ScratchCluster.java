@@ -1,6 +1,7 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.node.KeySource;
+import dev.piecewise.store.backup.KeySource;
+import dev.piecewise.store.identity.RunFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -44,6 +45,9 @@ public final class ScratchCluster implements AutoCloseable {
         node.onExit().join();
       }
       showBreakdowns();
+      for (int node = 0; Files.exists(folder.log(node)); node++) {
+        Files.deleteIfExists(RunFile.pathFor(folder.data(node)));
+      }
       Folders.erase(folder.path());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
@@ -52,10 +56,15 @@ public final class ScratchCluster implements AutoCloseable {
 
   /** The log of a node that broke down is the only evidence, and is about to be erased. */
   private void showBreakdowns() throws IOException {
-    for (int node = 0; Files.exists(folder.log(node)); node++) {
-      String log = Files.readString(folder.log(node));
-      if (log.contains("ERROR") || log.contains("Error") || log.contains("Exception")) {
-        System.err.printf("The log of node %d:%n%s", node, log);
+    if (Files.notExists(folder.path())) {
+      return;
+    }
+    try (var logs = Files.newDirectoryStream(folder.path(), "*.log")) {
+      for (Path file : logs) {
+        String log = Files.readString(file);
+        if (log.contains("ERROR") || log.contains("Error") || log.contains("Exception")) {
+          System.err.printf("%s:%n%s", file.getFileName(), log);
+        }
       }
     }
   }

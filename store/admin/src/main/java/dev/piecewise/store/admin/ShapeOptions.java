@@ -2,12 +2,14 @@ package dev.piecewise.store.admin;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.piecewise.store.server.backup.BackupManifest;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.ClusterIdentity;
-import dev.piecewise.store.server.node.Connectivity;
-import dev.piecewise.store.server.node.Tuning;
+import dev.piecewise.store.backup.BackupManifest;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.ClusterIdentity;
+import dev.piecewise.store.node.Connectivity;
+import dev.piecewise.store.node.Tuning;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
@@ -22,7 +24,7 @@ public final class ShapeOptions {
   @Option(names = "--nodes", paramLabel = "N", description = "Nodes that hold shards.")
   private Integer nodes;
 
-  @Option(names = "--shards", paramLabel = "N", description = "Shards, of three replicas each.")
+  @Option(names = "--shards", paramLabel = "N", description = "Shards, of --replicas copies each.")
   private Integer shards;
 
   /**
@@ -40,6 +42,12 @@ public final class ShapeOptions {
 
   @Option(names = "--port", paramLabel = "P", description = "Node K serves on 127.0.0.1:(P + K).")
   private Integer port;
+
+  @Option(
+      names = "--witnesses",
+      paramLabel = "N",
+      description = "1, or 3 as on real machines. The nodes serve while most of them run.")
+  private Integer witnesses;
 
   @Mixin private final TuningOptions tuning = new TuningOptions();
 
@@ -76,13 +84,34 @@ public final class ShapeOptions {
         && shards == null
         && coordinators == null
         && zones == null
+        && witnesses == null
         && port == null
         && tuning.applyTo(Tuning.DEFAULT).equals(Tuning.DEFAULT);
   }
 
   ClusterConfig applyTo(Optional<ClusterConfig> before) {
     ClusterConfig config = Exit.onBadInput(() -> before.map(this::resumed).orElseGet(this::fresh));
-    return config.withConnectivity(connectivity.apply(config.connectivity()));
+    return config
+        .withWitnesses(Exit.onBadInput(() -> witnessesOf(config, before)))
+        .withConnectivity(connectivity.apply(config.connectivity()));
+  }
+
+  private List<Address> witnessesOf(ClusterConfig config, Optional<ClusterConfig> before) {
+    int firstPort = config.node(0).client().port();
+    List<Address> former = before.map(ClusterConfig::witnesses).orElse(List.of());
+    if (witnesses != null && witnesses != 1 && witnesses != 3) {
+      throw new IllegalArgumentException("a local cluster has --witnesses 1 or 3");
+    } else if (former.isEmpty()) {
+      return IntStream.range(0, requireNonNullElse(witnesses, 1))
+          .mapToObj(id -> Ports.witness(id, firstPort))
+          .toList();
+    } else if (witnesses != null && witnesses != former.size()) {
+      throw new IllegalArgumentException(
+          "the cluster in this folder has --witnesses %d: change that with witness reset"
+              .formatted(former.size()));
+    }
+    int formerPort = before.orElseThrow().node(0).client().port();
+    return former.stream().map(it -> Ports.moved(it, formerPort, firstPort)).toList();
   }
 
   private ClusterConfig fresh() {
@@ -108,7 +137,7 @@ public final class ShapeOptions {
     requireUnchanged("--shards", shards, before.shards());
     if (coordinators != null && coordinators != before.nodes().size() - holders) {
       requireUnchanged(
-          "--coordinators", coordinators, before.foundingChart().members().size() - founders);
+          "--coordinators", coordinators, before.foundingTopology().members().size() - founders);
     }
     int firstPort = requireNonNullElse(port, before.node(0).client().port());
     var members = new ArrayList<ClusterConfig.Member>();

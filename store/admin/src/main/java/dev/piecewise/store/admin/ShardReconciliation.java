@@ -1,13 +1,13 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.node.ChangeReport;
 import dev.piecewise.store.participant.Reconciler.UnrecordedSplit;
-import dev.piecewise.store.server.node.ChangeReport;
-import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.ReconciliationReport;
-import dev.piecewise.store.server.node.ReconciliationReport.Slots;
-import dev.piecewise.store.server.node.ReconciliationReport.Transaction;
+import dev.piecewise.store.recovery.ReconciliationReport;
+import dev.piecewise.store.recovery.ReconciliationReport.Slots;
+import dev.piecewise.store.recovery.ReconciliationReport.Transaction;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

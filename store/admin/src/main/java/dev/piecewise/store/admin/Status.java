@@ -1,8 +1,9 @@
 package dev.piecewise.store.admin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.node.Address;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -28,7 +29,7 @@ public record Status(
     List<Integer> directoryReplicas,
     Health directoryState,
     @JsonInclude(JsonInclude.Include.NON_NULL) Diagnosis directoryDiagnosis,
-    WitnessStatus witness,
+    List<WitnessStatus> witnesses,
     VersionStatus version,
     long inDoubt,
     long orphaned,
@@ -52,8 +53,11 @@ public record Status(
    *
    * @param oldDisk it started on a disk that had gone back, and has not caught up since
    * @param waiting it can reach neither the directory nor a witness, to learn whether its disk has
-   * @param slow {@code cpu} or {@code disk}, if it is so much slower than most that it is to lead
-   *     nothing
+   * @param slow {@code cpu}, {@code disk} or {@code network}, if it is so much slower than most
+   *     that it is to lead nothing
+   * @param cold it has started, and is handed no lead until it is warm
+   * @param diskFull its disk is nearly full
+   * @param brokenLinks the nodes that it reaches only through a relay
    */
   public record Node(
       int id,
@@ -69,11 +73,23 @@ public record Status(
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean oldDisk,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting,
       @JsonInclude(JsonInclude.Include.NON_NULL) String zone,
-      @JsonInclude(JsonInclude.Include.NON_NULL) String slow) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) String slow,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cold,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<BrokenLink> brokenLinks,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean diskFull) {
+    public Node {
+      brokenLinks = Objects.requireNonNullElse(brokenLinks, List.of());
+    }
+  }
+
+  public record BrokenLink(int peer, int relay) {}
 
   /**
    * A shard. Each of its {@code slots} is a first and a last slot. It has a diagnosis if it is
    * degraded or unavailable.
+   *
+   * @param full writes that would add data to it are refused
+   * @param awaitsRoom it would be repaired or drained, if some node's disk had room for it
    */
   public record Shard(
       int id,
@@ -82,7 +98,9 @@ public record Status(
       Integer leader,
       Health state,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pinned,
-      @JsonInclude(JsonInclude.Include.NON_NULL) Diagnosis diagnosis) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) Diagnosis diagnosis,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean full,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsRoom) {}
 
   public enum Life {
     UP,
@@ -99,7 +117,7 @@ public record Status(
 
   public enum Health {
     HEALTHY,
-    /** It serves, but would not if it lost another replica. */
+    /** It serves, but lacks a replica. With three, it would not serve if it lost another. */
     DEGRADED,
     UNAVAILABLE,
     /** It serves, and is being moved or split. */
@@ -121,7 +139,7 @@ public record Status(
         directoryReplicas,
         directoryState,
         directoryDiagnosis,
-        witness,
+        witnesses,
         version,
         inDoubt,
         orphaned,
@@ -129,6 +147,29 @@ public record Status(
         blocked.stream()
             .map(it -> new Blocked(it.shard(), null, List.of(), it.waitsFor()))
             .toList());
+  }
+
+  Status withWitnesses(List<WitnessStatus> others) {
+    return new Status(
+        nodes,
+        shards,
+        directoryLeader,
+        directoryReplicas,
+        directoryState,
+        directoryDiagnosis,
+        others,
+        version,
+        inDoubt,
+        orphaned,
+        permanentIds,
+        blocked);
+  }
+
+  /** Null, and left out, if nothing is wrong with them. */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public WitnessStatus.Problem witnessProblem() {
+    return WitnessStatus.problemWith(witnesses);
   }
 
   public long count(Health health) {

@@ -1,7 +1,7 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.admin.Status.Health;
-import dev.piecewise.store.server.node.Json;
 import java.io.PrintWriter;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 @Command(name = "status", description = "Shows the state of a cluster's nodes and shards.")
-public final class StatusCommand implements Runnable {
+public final class StatusCommand implements Callable<Integer> {
   private static final int MOST_SHARDS_LISTED = 16;
 
   @Spec private CommandSpec spec;
@@ -28,21 +29,53 @@ public final class StatusCommand implements Runnable {
   @Option(names = "--json", description = "Prints one JSON document, with every shard.")
   private boolean json;
 
+  @Option(
+      names = "--safe-to-stop",
+      paramLabel = "NODE",
+      description =
+          "Only says whether all shards would serve on without this node, on nodes that are warm."
+              + " Exits with 1 if not.")
+  private Integer stopping;
+
   @Override
-  public void run() {
+  public Integer call() {
+    if (stopping != null) {
+      return judgeStop(stopping);
+    }
     Status status = target.status(spec.commandLine().getErr()::println);
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(Json.write(status));
     } else {
       printNodes(status, out);
-      printWitness(status.witness(), out);
+      printWitnesses(status, out);
       printVersion(status.version(), out);
       printShards(status, out);
+      printSpace(status, out);
       printBlocked(status, out);
       printZones(status, out);
     }
+    return Exit.HELD;
   }
+
+  private int judgeStop(int node) {
+    ClusterSnapshot cluster = ClusterSnapshot.of(target.config());
+    var _ = Exit.onBadInput(() -> cluster.config().node(node));
+    Optional<String> objection = cluster.objectionToStopping(node);
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(Json.write(new StopVerdict(objection.isEmpty(), objection.orElse(null))));
+    } else {
+      out.println(
+          objection
+              .map(reason -> "Node " + node + " is not safe to stop: " + reason + ".")
+              .orElse("Node " + node + " is safe to stop."));
+    }
+    return objection.isEmpty() ? Exit.HELD : Exit.FAILED;
+  }
+
+  /** The reason is null if it is safe. */
+  record StopVerdict(boolean safeToStop, String reason) {}
 
   private static void printNodes(Status status, PrintWriter out) {
     String row = "%4s  %-10s  %-21s  %-21s  %8s  %6s  %5s  %11s  %s%n";
@@ -73,14 +106,36 @@ public final class StatusCommand implements Runnable {
         "Slow for want of CPU time, and so given no lead",
         out);
     list(status, it -> "disk".equals(it.slow()), "On a slow disk, and so given no lead", out);
+    list(
+        status,
+        it -> "network".equals(it.slow()),
+        "On a slow or lossy network, and so given no lead",
+        out);
+    list(status, Status.Node::cold, "Warming up, and so handed no lead yet", out);
+    list(status, Status.Node::diskFull, "On a disk that is nearly full", out);
     list(status, Status.Node::oldDisk, "On a disk that has gone back, and not caught up", out);
     list(status, Status.Node::waiting, "Waiting for the directory, a witness or resume", out);
+    printBrokenLinks(status, out);
     out.printf(
         "%nThe directory is on nodes %s, leader %s.%n",
         status.directoryReplicas(), Objects.toString(status.directoryLeader(), "none"));
     if (status.directoryDiagnosis() != null) {
       out.printf("  It is %s.%n", status.directoryState());
       print(status.directoryDiagnosis(), out);
+    }
+  }
+
+  private static void printBrokenLinks(Status status, PrintWriter out) {
+    for (Status.Node node : status.nodes()) {
+      List<Status.BrokenLink> links = node.brokenLinks();
+      if (!links.isEmpty()) {
+        out.printf(
+            "Broken link: node %d reaches %s only through %s.%n",
+            node.id(),
+            Diagnosis.name(links.stream().map(Status.BrokenLink::peer).toList()),
+            Diagnosis.name(
+                links.stream().map(Status.BrokenLink::relay).distinct().sorted().toList()));
+      }
     }
   }
 
@@ -115,6 +170,27 @@ public final class StatusCommand implements Runnable {
             });
   }
 
+  private static void printSpace(Status status, PrintWriter out) {
+    List<Integer> full =
+        status.shards().stream().filter(Status.Shard::full).map(Status.Shard::id).toList();
+    if (!full.isEmpty()) {
+      out.printf("Writes that add data are refused on shards %s.%n", full);
+      print(
+          "Their majority needs a node whose disk is nearly full.",
+          "Delete keys, enlarge those disks, or add nodes. Writes then resume by themselves.",
+          out);
+    }
+    List<Integer> waiting =
+        status.shards().stream().filter(Status.Shard::awaitsRoom).map(Status.Shard::id).toList();
+    if (!waiting.isEmpty()) {
+      out.printf("A repair or drain waits for disk space: shards %s.%n", waiting);
+      print(
+          "Another replica would fill each node that could take it.",
+          "Add a node, enlarge a disk, or delete keys.",
+          out);
+    }
+  }
+
   private static void printBlocked(Status status, PrintWriter out) {
     if (!status.blocked().isEmpty()) {
       out.printf(
@@ -136,23 +212,12 @@ public final class StatusCommand implements Runnable {
                         : it.keys().stream().map(Json::write).collect(Collectors.joining(", "))));
   }
 
-  private static void printWitness(WitnessStatus witness, PrintWriter out) {
-    switch (witness.state()) {
-      case OK -> out.printf("The witness is %s.%n", witness.folder());
-      case OUT_OF_REACH -> out.printf("The witness, %s, is out of reach.%n", witness.folder());
-      case NONE -> out.println("The cluster has no witness.");
-      case UNKNOWN -> {}
+  private static void printWitnesses(Status status, PrintWriter out) {
+    for (WitnessStatus witness : status.witnesses()) {
+      out.printf("The witness at %s is %s.%n", witness.address(), witness.state());
     }
-    if (witness.reason() != null) {
-      print(witness.reason(), witness.cure(), out);
-    }
-    for (String former : witness.former()) {
-      print(
-          "The former witness %s has not been told, and would confirm disks from its time."
-              .formatted(former),
-          "Bring it back. If it is erased or gone for good, run `witness` with --forget-former.",
-          out);
-    }
+    Optional.ofNullable(status.witnessProblem())
+        .ifPresent(it -> print(it.reason(), it.cure(), out));
   }
 
   private static void printVersion(VersionStatus version, PrintWriter out) {

@@ -3,8 +3,8 @@ package dev.piecewise.store.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.RecoveryReports.Page;
+import dev.piecewise.runtime.codec.Json;
+import dev.piecewise.store.recovery.RecoveryReports.Page;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.piecewise.store.admin;
 
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
-import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
-import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
-import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
+import dev.piecewise.store.recovery.RecoveryState.GroupHosts;
+import dev.piecewise.store.recovery.RecoveryState.OpenSplit;
+import dev.piecewise.store.recovery.RecoveryState.ReplicaLog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -42,8 +42,8 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs, boolean missed
   static List<SurvivingReplicas> withTheMissed(
       List<SurvivingReplicas> groups, Map<Integer, Integer> parents) {
     var missed = new HashSet<Integer>();
-    for (int cited : groups.stream().flatMap(it -> it.awaited().stream()).distinct().toList()) {
-      var heirs = new ArrayList<>(List.of(cited));
+    for (int awaited : groups.stream().flatMap(it -> it.awaited().stream()).distinct().toList()) {
+      var heirs = new ArrayList<>(List.of(awaited));
       for (int next = 0; next < heirs.size(); next++) {
         for (SurvivingReplicas shard : groups) {
           if (heirs.get(next).equals(parents.get(shard.group.group()))) {

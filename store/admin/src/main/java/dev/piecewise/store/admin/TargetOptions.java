@@ -1,12 +1,13 @@
 package dev.piecewise.store.admin;
 
 import dev.piecewise.runtime.net.ClusterSecret;
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.ClusterConfig;
 import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** The flags that name a cluster to talk to, local or not. */
@@ -41,9 +42,15 @@ public final class TargetOptions extends FolderOption {
     return connect == null ? Optional.of(LocalCluster.in(folder())) : Optional.empty();
   }
 
-  /** A witness, as the cluster's nodes are to spell it. */
-  String locationOf(Path witness) {
-    return local().map(it -> it.folder().locationOf(witness)).orElseGet(witness::toString);
+  /** Takes HOST:PORT, or for a local cluster witness-K. */
+  Address witnessAt(String name) {
+    return local()
+        .flatMap(cluster -> LocalWitnesses.numberIn(name.strip()).map(cluster.witnesses()::address))
+        .orElseGet(() -> Exit.onBadInput(() -> Address.parse(name)));
+  }
+
+  List<Address> witnessesAt(String names) {
+    return Stream.of(names.split(",", -1)).map(this::witnessAt).toList();
   }
 
   Status status(Consumer<String> warnings) {
@@ -53,7 +60,12 @@ public final class TargetOptions extends FolderOption {
         seen.status().blocked().stream().anyMatch(it -> it.keys().isEmpty())
             ? secretIfAny().map(seen::withBlockedKeys).orElse(seen)
             : seen;
-    return local().map(it -> it.statusBy(cluster)).orElseGet(cluster::status);
+    Status status = local().map(it -> it.statusBy(cluster)).orElseGet(cluster::status);
+    return status.witnesses().stream().allMatch(it -> it.state() == WitnessStatus.State.UP)
+        ? status
+        : secretIfAny()
+            .map(secret -> WitnessProcedures.askedDirectly(status, seen.config(), secret))
+            .orElse(status);
   }
 
   /** For a verb that needs none, but shows more to an operator. */

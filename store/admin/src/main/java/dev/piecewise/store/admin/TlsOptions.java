@@ -1,7 +1,7 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.node.Connectivity;
-import dev.piecewise.store.server.node.TlsFiles;
+import dev.piecewise.store.node.Connectivity;
+import dev.piecewise.store.node.TlsFiles;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 

@@ -2,8 +2,8 @@ package dev.piecewise.store.admin;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.piecewise.store.server.node.RecordingPlan;
-import dev.piecewise.store.server.node.Tuning;
+import dev.piecewise.store.node.RecordingPlan;
+import dev.piecewise.store.node.Tuning;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
@@ -20,6 +20,21 @@ final class TuningOptions {
           "How long the outcome of an id is remembered. It is fixed when the cluster is founded."
               + " Default: 3600.")
   private Integer retentionSeconds;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description =
+          "Of each shard and of the directory: 3, or 5 to outlast any two nodes. It is fixed when"
+              + " the cluster is founded. Default: 3.")
+  private Integer replicas;
+
+  /** Off by default: see {@link Tuning#leadZone}, and journal/leads-follow-health.md. */
+  @Option(
+      names = "--lead-zone",
+      paramLabel = "ZONE",
+      description = "Keeps the leads in this zone, as far as its nodes are well. Empty for none.")
+  private String leadZone;
 
   @Option(
       names = "--save-every",
@@ -127,7 +142,9 @@ final class TuningOptions {
             recordingFolder == null
                 ? recording.folder()
                 : recordingFolder.toAbsolutePath().toString(),
-            requireNonNullElse(recordingLimitMib, recording.limitMib())));
+            requireNonNullElse(recordingLimitMib, recording.limitMib())),
+        replicas == null ? before.replicas() : replicas,
+        leadZone == null ? before.leadZone() : leadZone);
   }
 
   void defaultRetentionTo(int seconds) {

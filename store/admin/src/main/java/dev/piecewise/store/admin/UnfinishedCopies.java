@@ -19,7 +19,8 @@ enum UnfinishedCopies {
         ("only a copy that is not yet exact survives of %s. Their rows are untouched. If no other"
                 + " replica can be started, run recover again with a choice. `--unfinished-copies"
                 + " keep` keeps the rows that have come, but some keys are then newer than others"
-                + " or missing, and a transaction may be HALF applied without being listed."
+                + " or missing, and a transaction may be HALF applied without being listed, so"
+                + " every id of those slots gets -UNCERTAIN."
                 + " `--unfinished-copies undo` leaves no half within a shard, but ERASES those"
                 + " rows, which may be the last copy of confirmed writes.")
             .formatted(

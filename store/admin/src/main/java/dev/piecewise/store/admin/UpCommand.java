@@ -1,8 +1,8 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.Connectivity;
-import dev.piecewise.store.server.node.KeySource;
+import dev.piecewise.store.backup.KeySource;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.Connectivity;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -15,9 +15,9 @@ import picocli.CommandLine.Spec;
     name = "up",
     sortOptions = false,
     description = {
-      "Starts or resumes a local cluster, a process for each node.",
+      "Starts or resumes a local cluster, a process for each node and witness.",
       "Returns when every shard serves. A new cluster has --nodes 3 --shards 16 --coordinators 0"
-          + " --port 7400, unless told otherwise. A resumed one keeps what it had."
+          + " --witnesses 1 --port 7400, unless told otherwise. A resumed one keeps what it had."
     })
 public final class UpCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;

@@ -1,9 +1,9 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -2,8 +2,8 @@ package dev.piecewise.store.admin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.piecewise.store.server.version.Release;
-import dev.piecewise.store.server.version.VersionReport;
+import dev.piecewise.store.identity.version.Release;
+import dev.piecewise.store.identity.version.VersionReport;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,39 +2,42 @@ package dev.piecewise.store.admin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.piecewise.store.placement.RestartRules;
-import dev.piecewise.store.server.node.NodeReport;
-import java.util.Collection;
+import dev.piecewise.store.node.DiskReport.WitnessContact;
+import dev.piecewise.store.node.NodeReport;
+import dev.piecewise.store.node.Witnesses;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
- * The part of a {@link Status} that is about the witness.
+ * One witness in a {@link Status}.
  *
- * @param folder null if the cluster has none, or no node answers
- * @param reason one or more sentences, left out if nothing is amiss
- * @param cure likewise
- * @param former earlier witnesses that do not name a successor yet, left out if there are none
+ * @param pid left out unless it is a running process of a local cluster
+ * @param unheardBy the nodes that answer and do not hear from it, left out if there are none
  */
 public record WitnessStatus(
-    String folder,
+    String address,
     State state,
-    @JsonInclude(JsonInclude.Include.NON_NULL) String reason,
-    @JsonInclude(JsonInclude.Include.NON_NULL) String cure,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> former) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) Long pid,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> unheardBy) {
   public WitnessStatus {
-    former = List.copyOf(Objects.requireNonNullElse(former, List.of()));
+    unheardBy = List.copyOf(Objects.requireNonNullElse(unheardBy, List.of()));
   }
 
   public enum State {
-    /** No node that answers has failed to use it. */
-    OK,
-    OUT_OF_REACH,
-    NONE,
-    /** No node that has a topology answers. */
+    UP,
+    /** Dead, paused or out of reach. Without the secret, an empty or foreign one shows so too. */
+    DOWN,
+    /** It runs on a new, erased or damaged folder, and counts for nothing. */
+    EMPTY,
+    /** It belongs to another cluster, or has been replaced. */
+    FOREIGN,
+    /** No node answers that could say. */
     UNKNOWN;
 
     @JsonValue
@@ -44,69 +47,94 @@ public record WitnessStatus(
     }
   }
 
-  static WitnessStatus of(Collection<NodeReport> reports) {
-    Optional<NodeReport> informed =
-        reports.stream()
-            .filter(it -> it.epoch() >= 0)
-            .max(
-                Comparator.comparing(NodeReport::epoch)
-                    .thenComparing(it -> it.disk().witness() != null));
-    if (informed.isEmpty()) {
-      return new WitnessStatus(null, State.UNKNOWN, null, null, List.of());
-    }
-    String folder = informed.get().disk().witness();
-    List<String> former = informed.get().disk().formerWitnesses();
-    if (folder == null) {
-      return new WitnessStatus(
-          null,
-          State.NONE,
-          "Nothing shows whether disks have gone back, so a restart of all nodes waits for"
-              + " `resume`.",
-          "Name one with `witness FOLDER`.",
-          former);
-    }
-    List<NodeReport> troubled =
-        reports.stream()
-            .filter(it -> Objects.equals(it.disk().witness(), folder))
-            .filter(it -> it.disk().witnessProblem() != null)
-            .sorted(Comparator.comparing(NodeReport::id))
-            .toList();
-    List<Integer> withoutLease =
-        reports.stream()
-            .filter(it -> it.disk().awaitsLease())
+  /** What is wrong with the witnesses, and what to do. Each is one or more sentences. */
+  public record Problem(String reason, String cure) {}
+
+  /** Those that most nodes use, or else those of the description. */
+  static List<String> addressesIn(ClusterSnapshot cluster) {
+    return cluster.reports().values().stream()
+        .map(it -> it.disk().witnesses().stream().map(WitnessContact::address).sorted().toList())
+        .filter(it -> !it.isEmpty())
+        .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
+        .entrySet()
+        .stream()
+        .max(
+            Map.Entry.<List<String>, Long>comparingByValue()
+                .thenComparing(it -> it.getKey().toString(), Comparator.naturalOrder()))
+        .map(Map.Entry::getKey)
+        .orElseGet(() -> Witnesses.addressesOf(cluster.config()));
+  }
+
+  /** As the nodes see them. */
+  static List<WitnessStatus> allOf(ClusterSnapshot cluster) {
+    return addressesIn(cluster).stream().map(it -> of(it, cluster)).toList();
+  }
+
+  private static WitnessStatus of(String address, ClusterSnapshot cluster) {
+    List<Integer> unheardBy =
+        cluster.reports().values().stream()
+            .filter(it -> !it.disk().witnesses().contains(new WitnessContact(address, true)))
             .map(NodeReport::id)
             .sorted()
             .toList();
-    if (!withoutLease.isEmpty() && troubled.stream().noneMatch(it -> it.disk().isStranded())) {
-      return new WitnessStatus(
-          folder,
-          State.OUT_OF_REACH,
-          "For %s, a node is or was away too, so clients get no answer there."
-              .formatted(Diagnosis.name(withoutLease)),
-          Diagnosis.LEASE_CURE,
-          former);
-    } else if (!troubled.isEmpty()
-        && troubled.stream().allMatch(it -> it.disk().hasStaleRecord())) {
-      return new WitnessStatus(
-          folder,
-          State.OK,
-          "For %s, %s."
-              .formatted(
-                  Diagnosis.name(troubled.stream().map(NodeReport::id).toList()),
-                  RestartRules.STALE_RECORD),
-          "If no disk has gone back to a snapshot, run `resume`.",
-          former);
+    State state = unheardBy.size() < cluster.reports().size() ? State.UP : State.DOWN;
+    return new WitnessStatus(
+        address, cluster.reports().isEmpty() ? State.UNKNOWN : state, null, unheardBy);
+  }
+
+  WitnessStatus in(State known) {
+    return new WitnessStatus(address, known, pid, unheardBy);
+  }
+
+  WitnessStatus runBy(Optional<ProcessHandle> process) {
+    return process
+        .map(it -> new WitnessStatus(address, state, it.pid(), unheardBy))
+        .orElseGet(() -> in(State.DOWN));
+  }
+
+  /** Whether too few could count, even if every one that is down came back. */
+  static boolean needReset(List<WitnessStatus> all) {
+    return 2 * all.stream().filter(WitnessStatus::isLost).count() > all.size();
+  }
+
+  private boolean isLost() {
+    return state == State.EMPTY || state == State.FOREIGN;
+  }
+
+  /** Null if there is none. */
+  static Problem problemWith(List<WitnessStatus> all) {
+    List<WitnessStatus> out =
+        all.stream().filter(it -> it.state() == State.DOWN || it.isLost()).toList();
+    if (all.isEmpty()) {
+      return new Problem(
+          "No node knows of any witness, so none can serve.",
+          "Start the nodes with --witnesses. After release 0.2.0, first run `witness import`.");
+    } else if (out.isEmpty()) {
+      return all.stream()
+          .filter(it -> !it.unheardBy().isEmpty())
+          .findFirst()
+          .map(
+              it ->
+                  new Problem(
+                      "%s is not heard by %s."
+                          .formatted(it.address(), Diagnosis.name(it.unheardBy())),
+                      "If this lasts, see those nodes' logs, and check the network to it."))
+          .orElse(null);
     }
-    return troubled.isEmpty()
-        ? new WitnessStatus(folder, State.OK, null, null, former)
-        : new WitnessStatus(
-            folder,
-            State.OUT_OF_REACH,
-            "For %s, %s. Moves and repairs wait meanwhile, and so does a restart of all nodes."
-                .formatted(
-                    Diagnosis.name(troubled.stream().map(NodeReport::id).toList()),
-                    troubled.getFirst().disk().witnessProblem()),
-            "Bring it back, or name another with `witness FOLDER`.",
-            former);
+    String which =
+        out.stream()
+            .map(it -> it.address() + " is " + it.state())
+            .collect(Collectors.joining(", "));
+    if (2 * out.size() > all.size()) {
+      return new Problem(
+          which + ". Without a majority of the witnesses, no node serves.",
+          (needReset(all) ? "Put their folders back" : "Start them on their folders")
+              + ". If those are lost, start every node and run `witness reset A,B,C"
+              + " --old-are-off`.");
+    }
+    return new Problem(
+        which + ". The cluster would stop if it lost another.",
+        "Start it on its folder. If that is lost, start an empty one and run `witness replace %s NEW`."
+            .formatted(out.getFirst().address()));
   }
 }

@@ -4,14 +4,15 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.CommandResult;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -44,6 +45,7 @@ final class AdmissionControl {
   private final DeadlineTracker deadlines;
   private final RoutingTable routingTable;
   private final ShedClients shed;
+  private final QueueProbe probe;
   private final StalledKeys stalledKeys = new StalledKeys();
   private final AdmissionWindow transactions;
 
@@ -62,10 +64,15 @@ final class AdmissionControl {
   private final SortedSet<Integer> congested = new TreeSet<>();
 
   /** Those of them that may have room. */
-  private final Deque<Integer> toRecheck = new ArrayDeque<>();
+  private final SequencedSet<Integer> toRecheck = new LinkedHashSet<>();
+
+  private boolean shardsHaveTheTurn;
 
   /** Whether the last tick found that the queue of transactions stands still. */
   private boolean seeksOldest;
+
+  /** While requests wait, for how long the window for transactions has had none. */
+  private int ticksWithoutAVote;
 
   private int permitsOfAShard;
   private int lookUps;
@@ -88,6 +95,7 @@ final class AdmissionControl {
     this.settings = settings;
     limits = settings.admission();
     shed = new ShedClients(limits.shedding());
+    probe = new QueueProbe(settings);
     transactions = new AdmissionWindow(AdmissionWindow.NO_SHARD, limits.window(), limits.window());
     reads = new AdmissionWindow(AdmissionWindow.NO_SHARD, limits.window(), 2 * limits.window());
     sweeps = new AdmissionWindow(AdmissionWindow.NO_SHARD, limits.window(), 2 * limits.window());
@@ -146,8 +154,17 @@ final class AdmissionControl {
 
   ClientShare shareOf(Ref<?> client) {
     return shed.include(client)
-        ? new ClientShare(Math.ceilDiv(limits.shedding().unanswered(), shed.size()), true)
-        : new ClientShare(Math.ceilDiv(limits.waitingWeight() / 4, 1 + deadlines.clients()), false);
+        ? new ClientShare(Math.ceilDiv(budgetOfShedClients(), shed.size()), true)
+        : new ClientShare(
+            Math.ceilDiv(limits.admittedWeight() / 2, 1 + deadlines.clients()), false);
+  }
+
+  /**
+   * What the windows can begin at once, and half as much for the time from a first vote to the
+   * reply. More would only wait, until its client had sent a copy to another node.
+   */
+  private int budgetOfShedClients() {
+    return transactions.permits() * 3 / 2 + reads.permits() + forwards.permits();
   }
 
   /** Returns the request if it may begin now. If not, it may yet come from {@link #next}. */
@@ -172,9 +189,33 @@ final class AdmissionControl {
 
   /** A request that has waited and may begin now, or null. */
   OpenRequest next(Context context) {
-    for (; !toRecheck.isEmpty(); toRecheck.removeFirst()) {
-      AdmissionWindow shard = windowOf(toRecheck.getFirst());
+    OpenRequest open = shardsHaveTheTurn ? nextFromShards() : null;
+    // Reads are light and few at a time. Heavy writes that went first would take all the memory.
+    open = open != null ? open : nextFrom(reads, context);
+    open = open != null ? open : nextFrom(sweeps, context);
+    open = open != null ? open : nextFrom(forwards, context);
+    if (open == null) {
+      open = nextFrom(transactions, context);
+      shardsHaveTheTurn |= open != null;
+    }
+    open = open != null ? open : nextFromShards();
+    return open != null ? open : nextOldest(context);
+  }
+
+  /**
+   * The shards' queues take turns, and together have every other permit of the window for
+   * transactions. They overdraw it only while it gets no votes. Otherwise they would build a queue
+   * at the leaders, whose delay would pass for {@link #unavoidableTicks}.
+   */
+  private OpenRequest nextFromShards() {
+    if (!(transactions.hasRoom() || ticksWithoutAVote >= settings.quietTicks() + delayTicks)) {
+      return null;
+    }
+    while (!toRecheck.isEmpty()) {
+      AdmissionWindow shard = windowOf(toRecheck.removeFirst());
       if (!shard.isEmpty() && hasRoom(shard)) {
+        toRecheck.add(shard.shard);
+        shardsHaveTheTurn = false;
         if (!stalledKeys.isEmpty()) {
           shard.giveTurnTo(stalledKeys::areNotNeededBy);
         }
@@ -183,17 +224,12 @@ final class AdmissionControl {
         return admit(open, shardsOf(open));
       }
     }
-    // Reads are light and few at a time. Heavy writes that went first would take all the memory.
-    OpenRequest open = nextFrom(reads, context);
-    open = open != null ? open : nextFrom(sweeps, context);
-    open = open != null ? open : nextFrom(forwards, context);
-    open = open != null ? open : nextFrom(transactions, context);
-    return open != null ? open : nextOldest(context);
+    return null;
   }
 
   /**
-   * What comes from a shard's queue takes its permit without waiting, so one pipeline can keep the
-   * window full for as long as it lasts. Each client's oldest request passes such pipelines.
+   * A pipeline whose key is held keeps the window full for as long as that lasts. Each client's
+   * oldest request passes such pipelines.
    */
   private OpenRequest nextOldest(Context context) {
     while (seeksOldest
@@ -226,6 +262,10 @@ final class AdmissionControl {
   /** A transaction turned out to have been sent before. */
   void metCopy(OpenRequest open) {
     shed.noteCopy(open.request.client());
+    if (deadlines.hasJustWoken()) {
+      // The backlog is as old as the stall, and most of it is still in the sockets.
+      shed.noteBacklog(open.request.client());
+    }
     int perCopy = limits.shedding().lookUpsPerCopy();
     lookUps = Math.min(lookUps + perCopy, COPIES_REMEMBERED * perCopy);
   }
@@ -240,9 +280,10 @@ final class AdmissionControl {
   }
 
   /** A replica has said who leads, which may have made its shard reachable. */
-  void heardOf(int shard) {
-    if (congested.contains(shard)) {
-      toRecheck.add(shard);
+  void hear(Shard.Leader hint, Context context) {
+    probe.hear(hint, context);
+    if (congested.contains(hint.shard())) {
+      toRecheck.add(hint.shard());
     }
   }
 
@@ -256,13 +297,13 @@ final class AdmissionControl {
     if (!open.hasHadAVote) {
       open.hasHadAVote = true;
       AdmissionWindow first = firstWindowOf(open);
-      noteFirstVote(first, ticks);
+      noteFirstVote(first, shard, ticks, context);
       releaseIfHeld(first, open);
     }
     for (int index = 0; index < open.permits.size(); index++) {
       if (open.permits.get(index).shard == shard) {
         AdmissionWindow window = open.permits.remove(index);
-        window.noteVote(ticks <= longestWaitTicks(), mostPermitsOf(window, context));
+        window.noteVote(ticks <= longestWaitTicks(shard), mostPermitsOf(window, context));
         release(window, open);
         return;
       }
@@ -274,16 +315,43 @@ final class AdmissionControl {
     return limits.timelyTicks() + 1 + delayTicks * 3 / 2;
   }
 
-  private void noteFirstVote(AdmissionWindow window, int ticks) {
+  private int longestWaitTicks(int shard) {
+    return Math.max(longestWaitTicks(), limits.timelyTicks() + 1 + distanceTicks(shard));
+  }
+
+  private int distanceTicks(int shard) {
+    LeaderLocator leaderLocator = routingTable.ofShard(shard);
+    return leaderLocator == null ? 0 : leaderLocator.distanceTicks();
+  }
+
+  private void noteFirstVote(AdmissionWindow window, int shard, int ticks, Context context) {
     if (window == transactions) {
+      ticksWithoutAVote = 0;
       delayTicks += Integer.signum(Math.min(ticks, settings.patienceTicks() / 4) - delayTicks);
       unavoidableTicks = window.isNarrowest() ? delayTicks : Math.min(unavoidableTicks, delayTicks);
     }
+    LeaderLocator voter = routingTable.ofShard(shard);
+    if (window == forwards && voter != null) {
+      voter.answeredAfter(ticks);
+    }
     int timelyTicks =
         window == forwards
-            ? 2 * longestWaitTicks()
-            : Math.max(limits.timelyTicks(), unavoidableTicks * 3 / 2);
-    window.noteVote(ticks <= timelyTicks, limits.admittedWeight());
+            ? 2 * longestWaitTicks(shard)
+            : Math.max(limits.timelyTicks() + distanceTicks(shard), unavoidableTicks * 3 / 2);
+    boolean isTimely =
+        ticks <= timelyTicks || (window != forwards && waitedOnlyForDisks(voter, ticks, context));
+    boolean isForgiven =
+        window == transactions
+            && ticks <= timelyTicks + limits.timelyTicks() * 2 / 3
+            && window.isNarrow();
+    if (isTimely || !isForgiven) {
+      window.noteVote(isTimely, limits.admittedWeight());
+    }
+  }
+
+  /** A narrower window would not cure that. A very late vote may have met a disk's own queue. */
+  private boolean waitedOnlyForDisks(LeaderLocator voter, int ticks, Context context) {
+    return ticks <= settings.slowSyncTicks() && probe.findsNoQueue(voter, context);
   }
 
   /** Frees its permits at the shards, or a few that wait for one key would shut out the rest. */
@@ -303,7 +371,7 @@ final class AdmissionControl {
 
   /** A shard has answered a call after so many ticks, and not with a refusal. */
   void answered(int shard, int ticks) {
-    if (ticks <= longestWaitTicks()) {
+    if (ticks <= longestWaitTicks(shard)) {
       overdueCalls.excuse(shard, settings.resendTicks());
     }
   }
@@ -353,6 +421,9 @@ final class AdmissionControl {
 
   /** A request has its answer, though it goes on. */
   void answeredEarly(OpenRequest open) {
+    if (open.holdsUpAnswers) {
+      shed.noteRefusal(open.request.client());
+    }
     deadlines.answered(open);
   }
 
@@ -363,16 +434,24 @@ final class AdmissionControl {
         && shed.include(open.request.client());
   }
 
+  /** Begins a tick, by finding the requests that {@link OpenRequest#holdsUpAnswers}. */
+  void findRequestsInTheWay() {
+    shed.findRequestsInTheWay(
+        deadlines,
+        Math.max(limits.shedding().giveWayTicks(), limits.timelyTicks() + 1 + 3 * delayTicks));
+  }
+
   void tick(Context context) {
     shed.tick();
     congested.removeIf(shard -> windowOf(shard).isEmpty());
     if (waitingWeight == 0) {
+      ticksWithoutAVote = 0;
       return;
     }
+    ticksWithoutAVote = Math.min(ticksWithoutAVote + 1, settings.quietTicks() + delayTicks);
     for (AdmissionWindow window : windowsWithQueues()) {
       window.tick();
-      if (window.backlogTicks()
-          >= limits.shedding().backlogTicks() / (deadlines.hasJustWoken() ? 2 : 1)) {
+      if (window.backlogTicks() >= limits.shedding().backlogTicks()) {
         window.waitingClients().forEach(shed::noteBacklog);
       }
       window.removeOldestIf(
@@ -403,6 +482,7 @@ final class AdmissionControl {
   private boolean hasWaitedTooLong(OpenRequest open, AdmissionWindow window, Context context) {
     int ticks = window.ticksWaitedBy(open);
     return (ticks >= limits.shedding().waitTicks() && shed.include(open.request.client()))
+        || (open.holdsUpAnswers && (window.isForAShard() || window == forwards))
         || Math.min(ticks, window.ticksSinceServed()) >= settings.patienceTicks()
         || open.deadline.hasPassedBy(-settings.millisOf(settings.resendTicks()), context);
   }

@@ -30,6 +30,8 @@ final class AdmissionWindow {
   /** A few delegates with a permit each would leave their shard idle. */
   private static final int NARROWEST_PART = 12;
 
+  private static final int NARROW_TIMES_LEAST = 4;
+
   /** The shard that it is for, or {@link #NO_SHARD}. */
   final int shard;
 
@@ -67,6 +69,18 @@ final class AdmissionWindow {
 
   boolean isNarrowest() {
     return halfPermits == 2 * least;
+  }
+
+  /**
+   * Votes change a window in proportion to its rate, so a coordinator would keep all that it has
+   * won from the others. A narrow one therefore bears votes that are a little late.
+   */
+  boolean isNarrow() {
+    return halfPermits < 2 * NARROW_TIMES_LEAST * least;
+  }
+
+  int permits() {
+    return halfPermits / 2;
   }
 
   boolean hasRoom() {

@@ -37,6 +37,12 @@ public final class Coordinator implements Machine<Object> {
   /** The node's pool of memory for what their unfinished rounds have read. */
   public static final String RESULT_MEMORY = "results";
 
+  /** Marked once for an id, by the coordinator whose attempt has committed it. */
+  public static final String COMMITTED = "committed an id";
+
+  /** The same for the attempt that has put a decline on record. */
+  public static final String DECLINED = "declined an id";
+
   private final CoordinatorSettings coordinatorSettings;
   private final RoutingTable routingTable;
   private final AttemptIdGenerator attemptIdGenerator = new AttemptIdGenerator();
@@ -113,6 +119,7 @@ public final class Coordinator implements Machine<Object> {
     } else {
       ticking = false;
       routingTable.tick(context);
+      admission.findRequestsInTheWay();
       requestScheduler.tick(context);
       forwarder.tick(context);
       admission.tick(context);
@@ -152,7 +159,7 @@ public final class Coordinator implements Machine<Object> {
   private void begin(OpenRequest open, Context context) {
     RunningRequest request = requestScheduler.prepare(open, context);
     if (!forwarder.tryToForward(request, context)) {
-      requestScheduler.start(request, context);
+      requestScheduler.startOrCombine(request, context);
     }
   }
 
@@ -188,7 +195,7 @@ public final class Coordinator implements Machine<Object> {
           context.mark("found a leader");
           requestScheduler.resendTo(hint.shard(), context);
         }
-        admission.heardOf(hint.shard());
+        admission.hear(hint, context);
       }
     }
   }

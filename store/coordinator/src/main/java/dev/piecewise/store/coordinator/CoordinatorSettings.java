@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator;
 
+import dev.piecewise.machine.Require;
 import java.time.Duration;
 
 /**
@@ -30,6 +31,9 @@ public record CoordinatorSettings(
     int readPasses) {
   private static final int READ_PASSES = 6;
 
+  /** How long the most impatient clients are taken to wait before they send a copy. */
+  private static final int RESEND_TICKS = 10;
+
   public CoordinatorSettings(
       Duration tick,
       Admission admission,
@@ -59,9 +63,8 @@ public record CoordinatorSettings(
    * How much work is admitted. Memory is counted by {@link OpenRequest#weight}.
    *
    * @param admittedWeight the most that may be under way, and the most that may wait for a shard's
-   *     leader
-   * @param waitingWeight requests that would make the queues heavier are answered {@code TryAgain}.
-   *     Sockets stop reading at a quarter of it
+   *     leader. Sockets stop reading at half of it
+   * @param waitingWeight requests that would make the queues heavier are answered {@code TryAgain}
    * @param window how many transactions may always await their first vote, and how many reads
    * @param shardWindow the most that may await the vote of one shard, from all nodes together
    * @param timelyTicks a window grows while votes take no longer than this
@@ -75,9 +78,23 @@ public record CoordinatorSettings(
       int timelyTicks,
       long resultBytes,
       Shedding shedding) {
-    static final Admission PRODUCTION =
-        new Admission(
-            8_192, 65_536, 16, 1_536, 3, 64 << 20, new Shedding(4, 10, 768, 2, 10, 100, 10));
+    static final Admission PRODUCTION = Admission.forClientsThatWait(RESEND_TICKS);
+
+    /** All that must happen before a client sends a copy shares that client's time. */
+    private static Admission forClientsThatWait(int ticks) {
+      // An outcome takes about twice a first vote, since it needs all shards and earlier replies.
+      int timelyTicks = ticks / 3;
+      int waitTicks = ticks / 5;
+      // A queue that has drained by the time that its first copies come is no overload.
+      int backlogTicks = ticks + waitTicks;
+      var shedding = new Shedding(4, backlogTicks, waitTicks, ticks, 10 * ticks, 5);
+      Require.that(
+          waitTicks + timelyTicks < shedding.giveWayTicks() && shedding.giveWayTicks() < ticks,
+          "a timely request never gives way, and a late one does before its client resends");
+      Require.that(
+          shedding.heldUpTicks() < shedding.calmTicks(), "a client is remembered while held up");
+      return new Admission(8_192, 65_536, 16, 1_536, timelyTicks, 64 << 20, shedding);
+    }
 
     /** So many may be under way, and as many may wait. Nobody is shed. */
     public static Admission of(int weight) {
@@ -97,7 +114,6 @@ public record CoordinatorSettings(
    *
    * @param copies how many of its transactions must have turned out to be copies
    * @param backlogTicks for how long a queue in which it waits must have failed to drain
-   * @param unanswered how many requests the sockets of all shed clients keep between them
    * @param waitTicks how long one of those may wait for admission
    * @param answerTicks after how long a read or a transaction with an id is answered, though it has
    *     not ended. Three times the shards' usual delay is added
@@ -108,12 +124,27 @@ public record CoordinatorSettings(
   public record Shedding(
       int copies,
       int backlogTicks,
-      int unanswered,
       int waitTicks,
       int answerTicks,
       int calmTicks,
       int lookUpsPerCopy) {
-    public static final Shedding NEVER = new Shedding(1, 1, 1, 1, 1, 0, 0);
+    public static final Shedding NEVER = new Shedding(1, 1, 1, 1, 0, 0);
+
+    /**
+     * After how long a request is answered, though it has not ended, if its shard is late and later
+     * answers wait for it. It gets longer where all shards are slow.
+     */
+    int giveWayTicks() {
+      return answerTicks * 7 / 10;
+    }
+
+    /**
+     * For how long its client must have been held up before that. An election and its backlog take
+     * less.
+     */
+    int heldUpTicks() {
+      return 4 * answerTicks;
+    }
   }
 
   /**
@@ -126,12 +157,17 @@ public record CoordinatorSettings(
         Admission.PRODUCTION,
         4,
         3,
-        10,
+        RESEND_TICKS,
         150,
         150,
         45,
         1000,
         Duration.ofHours(1));
+  }
+
+  /** The latest first vote that may be put down to slow syncs. */
+  int slowSyncTicks() {
+    return patienceTicks / 10;
   }
 
   long millisOf(int ticks) {

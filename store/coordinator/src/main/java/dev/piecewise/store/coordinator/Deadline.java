@@ -41,6 +41,10 @@ final class Deadline {
     }
   }
 
+  boolean isBefore(Deadline other) {
+    return atMillis < other.atMillis;
+  }
+
   boolean hasPassedAt(long millis) {
     return millis >= atMillis;
   }

@@ -102,6 +102,31 @@ final class DeadlineTracker {
     return requests != null && requests.getFirst() == open;
   }
 
+  /**
+   * Counts a tick for a client's requests, and tells whether an old one stands before an outcome.
+   * Where all is slow, outcomes come in order, and none does. A read may have waited in its
+   * connection, so a request counts as no younger than those behind it.
+   */
+  boolean findRequestsInTheWay(Ref<?> client, int afterTicks, boolean marksThem) {
+    ArrayDeque<OpenRequest> requests = byClient.get(client);
+    if (requests == null) {
+      return false;
+    }
+    boolean found = false;
+    int ticks = 0;
+    boolean outcomeWaits = false;
+    for (OpenRequest open : requests.reversed()) {
+      ticks = Math.max(ticks, ++open.ticksOfAResender);
+      // A delegate's answers keep no order.
+      if (outcomeWaits && ticks >= afterTicks && !open.answered && open.origin == null) {
+        found = true;
+        open.holdsUpAnswers = marksThem && open.isSafeToRepeat();
+      }
+      outcomeWaits |= open.hasOutcome;
+    }
+    return found;
+  }
+
   boolean isLate(OpenRequest open) {
     return open.deadline.hasPassedAt(nowMillis);
   }

@@ -51,6 +51,7 @@ final class Forwarder {
     request.mayRunElsewhere = open.hasId();
     scheduler.begin(request, new ForwardRound(name), context);
     awaited.put(name.number(), request);
+    open.route = hotShards.begin(open.route);
     context.send(
         open.route.delegate(),
         new Forwarding.Request(name, open.request.command(), context.self(Forwarding.COORDINATOR)));
@@ -96,6 +97,7 @@ final class Forwarder {
       RunningRequest request = each.next();
       if (request.shardRound == null) {
         each.remove();
+        hotShards.ended(request.open.route);
         context.cancel(suspicionOf(request));
       }
     }
@@ -132,6 +134,7 @@ final class Forwarder {
   /** A watched node is pinged. Any other request that still waits for it renews the watch. */
   private void stopWaiting(RunningRequest request, Context context) {
     awaited.remove(scheduler.endRound(request, context).attempt().number());
+    hotShards.ended(request.open.route);
     context.cancel(suspicionOf(request));
   }
 

@@ -20,8 +20,15 @@ final class HotShards {
    */
   private static final int SHARDS_FOR_A_HOT_ONE = 16;
 
-  /** A hot shard, and one of its delegates. */
-  record Route(int shard, Ref<Forwarding.Message> delegate) {}
+  /** A delegate with so many more unanswered requests than the second choice is passed over. */
+  private static final int FAR_BEHIND = 2;
+
+  /** A hot shard, and two of its delegates. They are the same if there is no other. */
+  record Route(int shard, Ref<Forwarding.Message> delegate, Ref<Forwarding.Message> second) {
+    Route bySecond() {
+      return new Route(shard, second, second);
+    }
+  }
 
   private record Lease(Forwarding.HotShard advice, long untilMillis) {}
 
@@ -30,6 +37,9 @@ final class HotShards {
 
   /** By node, until when a delegate that fell silent is passed over. */
   private final Map<Integer, Long> avoidedUntilMillis = new TreeMap<>();
+
+  /** By node, how many forwarded requests wait for it. Absent for none. */
+  private final Map<Integer, Integer> unanswered = new TreeMap<>();
 
   HotShards(RoutingTable routingTable) {
     this.routingTable = routingTable;
@@ -80,27 +90,37 @@ final class HotShards {
 
   /**
    * Where a request is to go, or null if it is coordinated here. A node keeps to one delegate for a
-   * shard, so that its requests share packets.
+   * shard, so that its requests share packets, and has a second for when that one falls behind.
    */
   Route routeFor(OpenRequest open, Context context) {
     Forwarding.HotShard advice = adviceFor(open, context);
-    if (advice == null) {
+    int self = context.self().node();
+    if (advice == null || advice.delegates().stream().anyMatch(it -> it.node() == self)) {
       return null;
     }
-    int self = context.self().node();
-    List<Ref<Forwarding.Message>> delegates = advice.delegates();
-    Ref<Forwarding.Message> chosen = null;
-    for (int step = 0; step < delegates.size(); step++) {
-      Ref<Forwarding.Message> delegate =
-          delegates.get(Math.floorMod(self + step, delegates.size()));
-      if (delegate.node() == self) {
-        return null;
-      }
-      if (chosen == null && !isAvoided(delegate.node(), context)) {
-        chosen = delegate;
-      }
-    }
-    return chosen == null ? null : new Route(advice.shard(), chosen);
+    List<Ref<Forwarding.Message>> chosen =
+        advice.delegates().stream()
+            .filter(it -> !isAvoided(it.node(), context))
+            .sorted(Comparator.comparingLong(it -> -Rendezvous.rank(self, it.node())))
+            .limit(2)
+            .toList();
+    return chosen.isEmpty() ? null : new Route(advice.shard(), chosen.getFirst(), chosen.getLast());
+  }
+
+  /** Counts a request as unanswered until {@link #ended}, and returns the route that it takes. */
+  Route begin(Route route) {
+    int behind = unansweredBy(route.delegate()) - unansweredBy(route.second());
+    Route taken = behind >= FAR_BEHIND ? route.bySecond() : route;
+    unanswered.merge(taken.delegate().node(), 1, Integer::sum);
+    return taken;
+  }
+
+  void ended(Route route) {
+    unanswered.computeIfPresent(route.delegate().node(), (_, it) -> it > 1 ? it - 1 : null);
+  }
+
+  private int unansweredBy(Ref<Forwarding.Message> delegate) {
+    return unanswered.getOrDefault(delegate.node(), 0);
   }
 
   private boolean isAvoided(int node, Context context) {

@@ -4,6 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.ops.OpFailure;
 import dev.piecewise.store.contracts.ops.Receipts;
+import dev.piecewise.store.contracts.ops.Streams;
 import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -109,8 +110,8 @@ final class IdempotentTransaction implements CommandHandler {
       case Vote.Yes _ when lookedFirst -> Optional.empty();
       case Vote.Yes yes -> Optional.of(answer(recordedBy(yes)));
       case Vote.Declined declined -> {
-        proposed =
-            new RecordedOutcome(proposed.fingerprint(), proposed.untilMillis(), declined.index());
+        int number = Streams.numberOf(transaction.ops(), declined.index());
+        proposed = new RecordedOutcome(proposed.fingerprint(), proposed.untilMillis(), number);
         yield Optional.empty();
       }
       case Vote.Known(RecordedOutcome known) -> Optional.of(meet(known));

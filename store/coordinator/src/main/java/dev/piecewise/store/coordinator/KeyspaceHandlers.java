@@ -161,7 +161,7 @@ final class KeyspaceHandlers {
     @Override
     public Optional<CommandResult> learn(Shard.Reply reply) {
       if (reply instanceof Shard.Keys page) {
-        deletes = page.keys().stream().<Op>map(Op.Delete::new).toList();
+        deletes = page.keys().stream().<Op>map(Op.Erase::new).toList();
         cursor = page.next();
       } else {
         deletes = List.of();

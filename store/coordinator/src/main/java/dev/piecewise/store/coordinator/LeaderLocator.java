@@ -20,6 +20,8 @@ final class LeaderLocator {
    */
   private static final long LATELY_SECONDS = 10;
 
+  private static final int UNKNOWN = Integer.MAX_VALUE;
+
   private final CoordinatorSettings coordinatorSettings;
   private ShardMap.Owner owner;
   private Ref<Shard.Request> leader;
@@ -41,6 +43,12 @@ final class LeaderLocator {
 
   /** By the clock of attempts' names, which costs no reading of its own. */
   private long votedAtSeconds;
+
+  /** How long its quicker votes have lately taken, which is its distance and its disk. */
+  private int voteTicks;
+
+  /** The quickest answer of this leader, or {@link #UNKNOWN}. No queue can lengthen it. */
+  private int leastTicks = UNKNOWN;
 
   LeaderLocator(ShardMap.Owner owner, CoordinatorSettings coordinatorSettings) {
     this.coordinatorSettings = coordinatorSettings;
@@ -93,6 +101,23 @@ final class LeaderLocator {
     votedAtSeconds = nowSeconds;
   }
 
+  /** Takes the time of a vote, or of a delegate's answer. */
+  void answeredAfter(int afterTicks) {
+    int ticks = Math.min(afterTicks, coordinatorSettings.patienceTicks() / 6);
+    voteTicks = Math.min(ticks, Math.ceilDiv(voteTicks + ticks, 2));
+    leastTicks = Math.min(leastTicks, ticks);
+  }
+
+  /** What its distance adds to each limit on its answers' time. It is 0 within a data centre. */
+  int distanceTicks() {
+    return leastTicks == UNKNOWN || leastTicks <= 1 ? 0 : leastTicks * 3 / 2;
+  }
+
+  /** Whether a call that has waited for so long is no later than is usual for this shard. */
+  boolean isUsualWait(int ticks) {
+    return ticks < coordinatorSettings.quietTicks() + voteTicks * 3 / 2;
+  }
+
   boolean hasVotedLately(long nowSeconds) {
     return Math.abs(nowSeconds - votedAtSeconds) < LATELY_SECONDS;
   }
@@ -136,6 +161,7 @@ final class LeaderLocator {
       // After a cut, parts that stayed lost would leave the others holding their keys.
       boolean resend =
           denied || !fromLeader || isSoughtFor(patienceFactor * coordinatorSettings.resendTicks());
+      leastTicks = fromLeader ? leastTicks : UNKNOWN;
       leader = leader.on(hint.node());
       denied = false;
       searchTicks = 0;

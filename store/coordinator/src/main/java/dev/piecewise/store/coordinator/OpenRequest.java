@@ -56,6 +56,18 @@ final class OpenRequest {
   /** For the {@link DeadlineTracker}, which keeps it until all earlier ones are answered too. */
   boolean answered;
 
+  /** Whether that answer was its outcome, and no call to send it again. */
+  boolean hasOutcome;
+
+  /** For how long it has been open while its client was known to resend. */
+  int ticksOfAResender;
+
+  /**
+   * Whether the outcome of a later request waits for this one's reply, and will soon be asked for
+   * again. It is only set for a request that is safe to repeat.
+   */
+  boolean holdsUpAnswers;
+
   /** The windows in which it has permits. Null before it is admitted, and once released. */
   List<AdmissionWindow> permits;
 
@@ -116,6 +128,8 @@ final class OpenRequest {
   }
 
   void reply(CommandResult result, Context context) {
+    hasOutcome =
+        !(result instanceof CommandResult.TryAgain || result instanceof CommandResult.InDoubt);
     if (origin == null) {
       context.send(request.client(), new Store.Reply(request.tag(), result));
     } else {

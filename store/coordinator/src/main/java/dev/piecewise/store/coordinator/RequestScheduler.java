@@ -31,6 +31,8 @@ final class RequestScheduler {
   /** A read that has seen so many ticks is waiting for its key. */
   private static final int SLOW_READ_TICKS = 2;
 
+  private static final String GAVE_WAY = "gave way to later answers";
+
   private final CoordinatorSettings coordinatorSettings;
   private final RoutingTable routingTable;
   private final AttemptIdGenerator attemptIdGenerator;
@@ -39,6 +41,7 @@ final class RequestScheduler {
   private final RecoveryPointTracker recoveryPoints = new RecoveryPointTracker();
   private final ShortKeys shortKeys = new ShortKeys();
   private final SnapshotEpochs snapshotEpochs;
+  private final WriteCombiner writeCombiner;
 
   /** By the number of the round's attempt. */
   private final Map<Long, RunningRequest> running = new LinkedHashMap<>();
@@ -59,6 +62,7 @@ final class RequestScheduler {
     this.routingTable = routingTable;
     this.coordinatorSettings = coordinatorSettings;
     snapshotEpochs = new SnapshotEpochs(coordinatorSettings);
+    writeCombiner = new WriteCombiner(this, routingTable, admission);
   }
 
   int size() {
@@ -74,7 +78,7 @@ final class RequestScheduler {
   }
 
   boolean isAtRest() {
-    return size() == 0 && parkedWeight == 0 && resultBytes == 0;
+    return size() == 0 && parkedWeight == 0 && resultBytes == 0 && writeCombiner.isAtRest();
   }
 
   /** An admitted request, ready to {@link #start}. */
@@ -88,11 +92,24 @@ final class RequestScheduler {
     return new RunningRequest(open, commandHandler, attemptIdGenerator.age(context));
   }
 
-  void start(RunningRequest runningRequest, Context context) {
+  void startOrCombine(RunningRequest runningRequest, Context context) {
+    if (!writeCombiner.tryToTake(runningRequest, context)) {
+      start(runningRequest, context);
+    }
+  }
 
-    if (isOverdueBy(0, runningRequest, context) || isLateBatch(runningRequest)) {
+  /** For a request that is in no round. Returns whether it was refused. */
+  boolean refuseIfOverdue(RunningRequest runningRequest, Context context) {
+    boolean isOverdue = isOverdueBy(0, runningRequest, context) || isLateBatch(runningRequest);
+    if (isOverdue) {
       context.mark("refused: waited for too long");
       giveUp(runningRequest, false, context);
+    }
+    return isOverdue;
+  }
+
+  void start(RunningRequest runningRequest, Context context) {
+    if (refuseIfOverdue(runningRequest, context)) {
       return;
     }
     RoundRequest roundRequest = runningRequest.commandHandler.ask(context);
@@ -210,6 +227,9 @@ final class RequestScheduler {
           recoveryPoints.mayPredate(attemptId, voted.position(), attemptIdGenerator.lastNumber());
       LeaderLocator voter = routingTable.of(voted.slot());
       voter.voted(attemptIdGenerator.namedAtSeconds());
+      if (!(voted.vote() instanceof Vote.Refused) && !runningRequest.withdrawn) {
+        voter.answeredAfter(runningRequest.roundTicks);
+      }
       if (runningRequest.open.isBatch()) {
         voter.showedQuorum(context.elapsedMillis());
       }
@@ -306,9 +326,22 @@ final class RequestScheduler {
       }
       Optional<CommandResult> result = runningRequest.commandHandler.learn(reply);
       if (result.isPresent()) {
+        countIfRecorded(runningRequest.open, reply, result.get(), context);
         answer(runningRequest, result.get(), context);
       } else {
         start(runningRequest, context);
+      }
+    }
+  }
+
+  /** A copy gets the same result as the attempt that put it on record, but from another vote. */
+  private static void countIfRecorded(
+      OpenRequest open, Shard.Reply reply, CommandResult result, Context context) {
+    if (open.hasId() && reply instanceof Shard.Voted(_, _, Vote.Yes _, _)) {
+      switch (result) {
+        case CommandResult.Committed _ -> context.mark(Coordinator.COMMITTED);
+        case CommandResult.Declined _ -> context.mark(Coordinator.DECLINED);
+        default -> {}
       }
     }
   }
@@ -346,6 +379,7 @@ final class RequestScheduler {
 
   void tick(Context context) {
     parked.forEach(runningRequest -> runningRequest.ticks++);
+    writeCombiner.tick(context);
     admission.overdueCalls.recount();
     List.copyOf(running.values()).forEach(runningRequest -> tick(runningRequest, context));
     startParked(context);
@@ -361,9 +395,14 @@ final class RequestScheduler {
         admission.release(runningRequest.open);
       }
     }
-    if (!runningRequest.answered
-        && admission.holdsUpAShedClient(runningRequest.open, runningRequest.ticks)) {
-      answerEarly(runningRequest, context);
+    if (!runningRequest.answered && runningRequest.open.isSafeToRepeat()) {
+      if (admission.holdsUpAShedClient(runningRequest.open, runningRequest.ticks)) {
+        context.mark("answered a shed client early");
+        answerEarly(runningRequest, context);
+      } else if (runningRequest.open.holdsUpAnswers && awaitsALateShard(runningRequest)) {
+        context.mark(GAVE_WAY);
+        answerEarly(runningRequest, context);
+      }
     }
 
     if (runningRequest.shardRound instanceof QuorumCheck && isLateBatch(runningRequest)) {
@@ -384,19 +423,29 @@ final class RequestScheduler {
 
   /** Only for requests that are safe to send again, whatever becomes of this one. */
   private void answerEarly(RunningRequest runningRequest, Context context) {
-    if (runningRequest.open.isSafeToRepeat()) {
-      context.mark("answered a shed client early");
-      admission.answeredEarly(runningRequest.open);
-      reply(
-          runningRequest,
-          runningRequest.open.hasId() ? new CommandResult.InDoubt() : new CommandResult.TryAgain(),
-          context);
+    admission.answeredEarly(runningRequest.open);
+    reply(
+        runningRequest,
+        runningRequest.open.hasId() ? new CommandResult.InDoubt() : new CommandResult.TryAgain(),
+        context);
+  }
+
+  /** A far shard is not late, or none of its requests would ever get its outcome. */
+  private boolean awaitsALateShard(RunningRequest runningRequest) {
+    int ticks = runningRequest.roundTicks;
+    if (runningRequest.shardRound instanceof ForwardRound) {
+      LeaderLocator hot = routingTable.ofShard(runningRequest.open.route.shard());
+      return hot == null || !hot.isUsualWait(ticks);
     }
+    return runningRequest.shardRound.unanswered().stream()
+        .anyMatch(call -> !routingTable.of(call.slot()).isUsualWait(ticks));
   }
 
   private void chase(RunningRequest runningRequest, Context context) {
     boolean isOverdue =
-        runningRequest.roundTicks >= coordinatorSettings.resendTicks() + 2 * admission.delayTicks();
+        runningRequest.roundTicks
+            >= coordinatorSettings.resendTicks()
+                + Math.max(2 * admission.delayTicks(), distanceTicks(runningRequest));
     if (runningRequest.commandHandler.isWary()) {
       // It waits for its twin, which has places of its own.
       admission.release(runningRequest.open);
@@ -415,8 +464,10 @@ final class RequestScheduler {
     for (ShardRound.Call call : calls) {
       LeaderLocator leaderLocator = routingTable.of(call.slot());
       boolean mayResend = !isOverdue || admission.countOverdueCall(leaderLocator.shard());
-      if (routingTable.responsive.include(leaderLocator.leaderNode())
-          && periods < TRUSTING_PERIODS) {
+      if (runningRequest.roundTicks
+              < coordinatorSettings.quietTicks() + leaderLocator.distanceTicks()
+          || (routingTable.responsive.include(leaderLocator.leaderNode())
+              && periods < TRUSTING_PERIODS)) {
         continue;
       }
       routingTable.noteSilence(call.slot(), context);
@@ -427,6 +478,15 @@ final class RequestScheduler {
         send(call, context);
       }
     }
+  }
+
+  /** That of the farthest shard that it waits for. */
+  private int distanceTicks(RunningRequest runningRequest) {
+    int ticks = 0;
+    for (ShardRound.Call call : runningRequest.shardRound.unanswered()) {
+      ticks = Math.max(ticks, routingTable.of(call.slot()).distanceTicks());
+    }
+    return ticks;
   }
 
   /** What has waited for too long to begin must not reach a shard through a resend either. */
@@ -514,6 +574,10 @@ final class RequestScheduler {
         runningRequest.awaitedSlot = RunningRequest.NO_SLOT;
         parkedWeight -= runningRequest.open.weight;
         start(runningRequest, context);
+      } else if (runningRequest.open.holdsUpAnswers) {
+        context.mark(GAVE_WAY);
+        parkedWeight -= runningRequest.open.weight;
+        giveUp(runningRequest, false, context);
       } else {
         standAsideIfAway(runningRequest, runningRequest.awaitedSlot);
         parked.add(runningRequest);
@@ -559,6 +623,10 @@ final class RequestScheduler {
   }
 
   void answer(RunningRequest runningRequest, CommandResult commandResult, Context context) {
+    if (runningRequest.group != null) {
+      writeCombiner.end(runningRequest.group, commandResult, context);
+      return;
+    }
     context.mark("coordinated");
     admission.finish(runningRequest.open);
     if (!runningRequest.answered) {

@@ -16,6 +16,9 @@ final class RunningRequest {
   /** The most that it may still wait for {@link SnapshotEpochs}, whatever the clock does. */
   int epochTicksLeft = NO_EPOCH;
 
+  /** Null unless it stands for these requests, which then get its answer. */
+  WriteCombiner.Group group;
+
   /** Null while parked. */
   ShardRound shardRound;
 

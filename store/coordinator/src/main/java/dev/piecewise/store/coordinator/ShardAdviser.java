@@ -4,14 +4,13 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Counts who sends to one shard's leader, and works out the {@link Forwarding} advice for them. It
@@ -27,27 +26,45 @@ public final class ShardAdviser {
   /** About as many requests a second as one core takes, if each has packets of its own. */
   private static final int HOT_PER_LOOP = 800;
 
-  /** Those take about half of a delegate's core. */
-  private static final int PER_DELEGATE = 600;
+  /** Those take about half of a delegate's core, at 11 packets each. */
+  private static final int PER_DELEGATE = 300;
 
-  private static final int LEAST_DELEGATES = 2;
-  private static final int MOST_DELEGATES = 8;
+  /** Fewer would suffice for a shard that has just become hot, but not for its clients' resends. */
+  private static final int LEAST_DELEGATES = 4;
+
+  private static final int MOST_DELEGATES = 16;
+
+  /** The candidates are few, so that nodes which take clients are seldom mistaken for them. */
+  private static final int NODES_FOR_A_CANDIDATE = 3;
+
+  private static final int FEWEST_CANDIDATES = 8;
+
+  /** A delegate is replaced if it sends less than the mean of them all, divided by this. */
+  private static final int LEAST_SHARE_DIVISOR = 3;
 
   /** A coordinator that sends fewer a second has no use for more than a permit or two. */
   private static final int BUSY_PER_SECOND = 20;
 
-  /** For so many periods, a delegate that sent nothing is not named again. */
+  /** For so many periods, a replaced delegate is not named again, and a sender comes last. */
   private static final int PERIODS_PASSED_OVER = 60;
-
-  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private final int shard;
   private final int hotPerSecond;
   private final Ref<Forwarding.Message> ownCoordinator;
   private final Map<Ref<Shard.Reply>, Integer> requests = new HashMap<>();
   private final Map<Integer, Long> passedOverUntil = new HashMap<>();
+
+  /** The nodes that send without being its delegates: they take clients, or serve another shard. */
+  private final Map<Integer, Long> sendsUntil = new HashMap<>();
+
   private List<Integer> delegates = List.of();
   private long period;
+
+  /**
+   * The period's requests, without the look-ups and aborted attempts that clients' resends cause.
+   * Those reach all shards alike, and delegates would only add hops to them.
+   */
+  private int heat;
 
   /**
    * @param loops how many threads of the leader's node read its sockets
@@ -62,15 +79,24 @@ public final class ShardAdviser {
   public void count(Shard.Request request) {
     if (request instanceof Shard.Prepare prepare) {
       requests.merge(prepare.client(), 1, Integer::sum);
+      heat += prepare.slots().size() == 1 ? 1 : 0;
     } else if (request instanceof Shard.Read read) {
       requests.merge(read.client(), 1, Integer::sum);
+      heat += read.part().ops().isEmpty() ? 0 : 1;
+    } else if (request instanceof Shard.Decide decide && decide.commit()) {
+      heat++;
     }
   }
 
   /** Ends a period, and advises the coordinators that were heard in it. */
   public void advise(ShardMap map, BiConsumer<Ref<Forwarding.Message>, Forwarding.Message> send) {
     period++;
-    int total = requestsFrom(_ -> true);
+    passedOverUntil.values().removeIf(until -> until <= period);
+    sendsUntil.values().removeIf(until -> until <= period);
+    requests.keySet().stream()
+        .filter(sender -> !delegates.contains(sender.node()))
+        .forEach(sender -> sendsUntil.put(sender.node(), period + PERIODS_PASSED_OVER));
+    int total = requests.values().stream().mapToInt(it -> it).sum();
     delegates = 2 * total < hotPerSecond ? List.of() : chooseDelegates(total, map);
     var hot =
         new Forwarding.HotShard(shard, total, delegates.stream().map(ownCoordinator::on).toList());
@@ -89,31 +115,61 @@ public final class ShardAdviser {
       }
     }
     requests.clear();
+    heat = 0;
   }
 
   private boolean isBusy(Ref<Shard.Reply> sender) {
     return requests.get(sender) >= BUSY_PER_SECOND || delegates.contains(sender.node());
   }
 
-  /** Every node ranks the candidates alike, so a new leader recognizes the last one's delegates. */
+  /**
+   * A delegate stays for as long as it gets its share. Origins turn from one that answers late, so
+   * a slow node loses its share, and then its place.
+   */
   private List<Integer> chooseDelegates(int total, ShardMap map) {
-    Set<Integer> heard = requests.keySet().stream().map(Ref::node).collect(Collectors.toSet());
-    passedOverUntil.values().removeIf(until -> until <= period);
-    for (int node : delegates) {
-      if (!heard.contains(node)) {
+    Map<Integer, Integer> byNode = new HashMap<>();
+    requests.forEach((sender, count) -> byNode.merge(sender.node(), count, Integer::sum));
+    List<Integer> ranked = candidates(map);
+    List<Integer> serving = delegates.isEmpty() ? inherited(byNode, ranked, map) : delegates;
+    int delegated = serving.stream().mapToInt(node -> byNode.getOrDefault(node, 0)).sum();
+    boolean isDelegated = 2 * delegated > total;
+    boolean isCrowded = heat >= hotPerSecond && byNode.size() > FEW_NODES;
+    if (!isDelegated && !isCrowded) {
+      return List.of();
+    }
+    List<Integer> kept = new ArrayList<>();
+    for (int node : serving) {
+      int count = byNode.getOrDefault(node, 0);
+      if (count > 0 && count * serving.size() * LEAST_SHARE_DIVISOR >= delegated) {
+        kept.add(node);
+      } else {
         passedOverUntil.put(node, period + PERIODS_PASSED_OVER);
       }
     }
-    List<Integer> ranked = candidates(map);
-    boolean mayHaveInherited =
+    int needed = Math.clamp(Math.ceilDiv(total, PER_DELEGATE), LEAST_DELEGATES, MOST_DELEGATES);
+    // A new delegate has to dial every shard, so the number does not follow each dip of the load.
+    int wanted = 4 * needed >= 3 * serving.size() ? Math.max(needed, serving.size()) : needed;
+    Stream<Integer> others =
+        ranked.stream()
+            .filter(node -> !passedOverUntil.containsKey(node))
+            .sorted(Comparator.comparing(sendsUntil::containsKey));
+    return Stream.concat(kept.stream(), others).distinct().limit(wanted).toList();
+  }
+
+  /** Every node ranks the candidates alike, so a new leader recognizes the last one's delegates. */
+  private static List<Integer> inherited(
+      Map<Integer, Integer> byNode, List<Integer> ranked, ShardMap map) {
+    int total = byNode.values().stream().mapToInt(it -> it).sum();
+    List<Integer> busy =
+        ranked.stream()
+            .filter(node -> 2 * MOST_DELEGATES * byNode.getOrDefault(node, 0) >= total)
+            .limit(MOST_DELEGATES)
+            .toList();
+    boolean areDelegates =
         map.nodeCount() > FEW_NODES
-            && ranked.stream().filter(heard::contains).count() >= LEAST_DELEGATES;
-    boolean isDelegated =
-        2 * requestsFrom(node -> ranked.contains(node) || delegates.contains(node)) > total
-            && (!delegates.isEmpty() || mayHaveInherited);
-    boolean isCrowded = total >= hotPerSecond && heard.size() > FEW_NODES;
-    int wanted = Math.max(LEAST_DELEGATES, Math.ceilDiv(total, PER_DELEGATE));
-    return isDelegated || isCrowded ? ranked.stream().limit(wanted).toList() : List.of();
+            && busy.size() > 1
+            && 2 * busy.stream().mapToInt(byNode::get).sum() > total;
+    return areDelegates ? busy : List.of();
   }
 
   /** Those that lead the fewest shards, in an order that differs from shard to shard. */
@@ -124,22 +180,11 @@ public final class ShardAdviser {
       leads.merge(owner.nodes().getFirst(), 1, Integer::sum);
     }
     return leads.keySet().stream()
-        .filter(node -> node != ownCoordinator.node() && !passedOverUntil.containsKey(node))
-        .sorted(Comparator.<Integer, Integer>comparing(leads::get).thenComparingLong(this::rankOf))
-        .limit(MOST_DELEGATES)
+        .filter(node -> node != ownCoordinator.node())
+        .sorted(
+            Comparator.<Integer, Integer>comparing(leads::get)
+                .thenComparingLong(node -> Rendezvous.rank(shard, node)))
+        .limit(Math.max(FEWEST_CANDIDATES, leads.size() / NODES_FOR_A_CANDIDATE))
         .toList();
-  }
-
-  /** Rendezvous hashing. */
-  private long rankOf(int node) {
-    long product = (((long) shard << Integer.SIZE) + node + 1) * GOLDEN_RATIO;
-    return (product ^ (product >>> Integer.SIZE)) * GOLDEN_RATIO;
-  }
-
-  private int requestsFrom(IntPredicate nodes) {
-    return requests.entrySet().stream()
-        .filter(it -> nodes.test(it.getKey().node()))
-        .mapToInt(Map.Entry::getValue)
-        .sum();
   }
 }

@@ -15,6 +15,9 @@ final class ShedClients {
     int copies;
     int ticksLeft;
     boolean isShed;
+
+    /** For how long its answers have waited for late requests. */
+    int heldUpTicks;
   }
 
   private final CoordinatorSettings.Shedding settings;
@@ -36,6 +39,20 @@ final class ShedClients {
   boolean include(Ref<?> client) {
     Resender resender = size == 0 ? null : resenders.get(client);
     return resender != null && resender.isShed;
+  }
+
+  /** Only a client that sends copies is sure to send again what is answered early. */
+  void findRequestsInTheWay(DeadlineTracker deadlines, int afterTicks) {
+    resenders.forEach(
+        (client, resender) -> {
+          if (deadlines.findRequestsInTheWay(client, afterTicks, isAnsweredEarly(resender))) {
+            resender.heldUpTicks = Math.min(resender.heldUpTicks + 1, settings.heldUpTicks());
+          }
+        });
+  }
+
+  private boolean isAnsweredEarly(Resender resender) {
+    return resender.copies == settings.copies() && resender.heldUpTicks == settings.heldUpTicks();
   }
 
   void noteCopy(Ref<?> client) {
@@ -62,7 +79,8 @@ final class ShedClients {
 
   /** Or each lapse would let the backlog in, until copies showed again. */
   void noteRefusal(Ref<?> client) {
-    if (include(client)) {
+    Resender resender = resenders.get(client);
+    if (resender != null && (resender.isShed || isAnsweredEarly(resender))) {
       renew(client);
     }
   }

@@ -43,6 +43,9 @@ final class SnapshotRead implements CommandHandler {
             .allMatch(
                 op ->
                     op instanceof Op.Get
+                        || op instanceof Op.GetOrNull
+                        || op instanceof Op.TypeOf
+                        || op instanceof Op.CountEntries
                         || op instanceof Op.Exists
                         || op instanceof Op.Length
                         || op instanceof Op.Version);

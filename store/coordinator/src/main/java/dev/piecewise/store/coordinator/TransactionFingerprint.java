@@ -1,11 +1,13 @@
 package dev.piecewise.store.coordinator;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Expiry;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Sha256;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Tells a resend from another transaction under the same id. Fingerprints are stored with ids, so
@@ -15,7 +17,7 @@ final class TransactionFingerprint {
   private static final int BYTES = 16;
 
   /** The most that an operation takes beyond its key and value. */
-  private static final int FRAME_BYTES = 1 + 3 * Long.BYTES;
+  private static final int FRAME_BYTES = 1 + 5 * Long.BYTES;
 
   private final ByteBuffer text;
 
@@ -54,10 +56,40 @@ final class TransactionFingerprint {
       case Op.Increment increment -> kind('i').number(increment.delta());
       case Op.Add add -> kind('a').number(add.delta()).number(add.floor());
       case Op.IfEquals test -> kind('E').bytes(test.value());
+      case Op.GetOrNull _ -> kind('m');
+      case Op.TypeOf _ -> kind('y');
+      case Op.Erase _ -> kind('D');
+      case Op.IfNumber _ -> kind('N');
+      case Op.AddEntry entry -> kind('X').bytes(entry.balanceKey()).bytes(entry.text());
+      case Op.CountEntries _ -> kind('L');
+      case Op.IfStream test -> kind('M').number(test.created());
+      case Op.TrimEntries trim -> kind('T').number(trim.below().number());
+      case Op.ReadEntries _ -> throw new IllegalArgumentException("entries are read alone");
+      case Op.ExpireAt expire -> kind('Z').number(expire.atMillis());
+      case Op.ReturnAt(_, Expiry expiry) ->
+          kind(expiry.entry().isPresent() ? 'S' : 'R')
+              .number(expiry.atMillis())
+              .bytes(expiry.returnTo().orElseThrow())
+              .line(expiry.entry());
+      case Op.Expire expire -> kind('z').number(expire.atMillis()).number(expire.when().ordinal());
+      case Op.SetWith set ->
+          kind('w')
+              .bytes(set.value())
+              .number(set.when().ordinal())
+              .bytes(set.expected())
+              .number(set.atMillis());
+      case Op.DeleteIfEquals delete -> kind('q').bytes(delete.value());
+      case Op.TimeLeft left -> kind('u').number(left.fromMillis());
+      case Op.IfNoHold _ -> kind('H');
+      case Op.Persist _ -> kind('K');
       case Op.IfAbsent _ -> kind('A');
       case Op.IfPresent _ -> kind('P');
       case Op.IfVersion test -> kind('V').number(test.version());
     };
+  }
+
+  private TransactionFingerprint line(Optional<Op.AddEntry> entry) {
+    return entry.isEmpty() ? this : bytes(entry.get().key()).bytes(entry.get().text());
   }
 
   private TransactionFingerprint kind(char letter) {

@@ -48,6 +48,9 @@ final class Crowd {
   /** Links and syncs, which take time but no capacity. */
   double latencyMillis = 3;
 
+  /** For each shard, what its distance adds to that. */
+  final double[] fartherMillis = new double[SHARDS];
+
   /** Added to votes, and not to probes. */
   double syncMillis;
 
@@ -205,10 +208,13 @@ final class Crowd {
     if (nowMillis < deadUntilMillis[shard]) {
       if (request instanceof Shard.Prepare) {
         reply(
-            rig, (double) deadUntilMillis[shard], new Shard.Leader(shard, shard, Shard.NO_LEADER));
+            rig,
+            shard,
+            (double) deadUntilMillis[shard],
+            new Shard.Leader(shard, shard, Shard.NO_LEADER));
       }
     } else if (request instanceof Shard.Probe) {
-      reply(rig, work(shard, 0), new Shard.Leader(shard, shard, shard));
+      reply(rig, shard, work(shard, 0), new Shard.Leader(shard, shard, shard));
     } else if (request instanceof Shard.Read read) {
       replyKnown(rig, shard, read.attempt(), read.part());
     } else if (request instanceof Shard.Prepare prepare && prepare.part().claim().isPresent()) {
@@ -219,6 +225,7 @@ final class Crowd {
       var yes = new Vote.Yes(Collections.nCopies(prepare.part().ops().size(), OpResult.DONE));
       reply(
           rig,
+          shard,
           doneMillis + syncMillis,
           new Shard.Voted(prepare.attempt(), prepare.part().slot(), yes, Rig.POSITION));
     }
@@ -228,6 +235,7 @@ final class Crowd {
     var known = new Vote.Known(subtransaction.claim().orElseThrow().outcome());
     reply(
         rig,
+        shard,
         work(shard, workMillis[shard]),
         new Shard.Voted(attemptId, subtransaction.slot(), known, Rig.POSITION));
   }
@@ -238,8 +246,8 @@ final class Crowd {
     return processorFreeAt[processor];
   }
 
-  private void reply(Rig rig, double atMillis, Shard.Reply reply) {
-    mail.add(new Mail(atMillis + latencyMillis, rig, reply));
+  private void reply(Rig rig, int shard, double atMillis, Shard.Reply reply) {
+    mail.add(new Mail(atMillis + latencyMillis + fartherMillis[shard], rig, reply));
   }
 
   private void note(Store.Reply reply) {

@@ -71,6 +71,22 @@ class ForwardingTest {
   }
 
   @Test
+  void aDelegateThatFallsBehindSharesTheRequestsWithASecondUntilItHasAnswered() {
+    rig.tell(ADVICE);
+    for (int number = 0; number < 5; number++) {
+      rig.ask(transfer("{b}" + number));
+    }
+    assertThat(rig.sent).extracting(it -> it.to().node()).containsExactly(20, 20, 21, 20, 21);
+
+    List.copyOf(rig.sent).stream()
+        .map(it -> (Forwarding.Request) it.message())
+        .forEach(it -> rig.tell(new Forwarding.Reply(it.name(), COMMITTED, Optional.of(ADVICE))));
+    rig.ask(transfer("{b}5"));
+    rig.ask(transfer("{b}6"));
+    assertThat(rig.sent).extracting(it -> it.to().node()).endsWith(21, 20, 20);
+  }
+
+  @Test
   void aDelegateThatIsOnlySlowIsWaitedForButNotForEver() {
     rig.tell(ADVICE);
     rig.ask(TRANSFER);

@@ -204,6 +204,31 @@ class OverloadTest {
     assertThat(users.refused.size()).isZero();
   }
 
+  /** The shard is farther than the others, and not behind. */
+  @ParameterizedTest
+  @ValueSource(ints = {80, 200})
+  void aFarShardCostsOnlyItsDistanceAndOnlyThoseWhoNeedIt(int millis) {
+    crowd.fartherMillis[0] = millis;
+    Stream others = crowd.spreadFrom(1);
+    others.perSecond = CAPACITY / 4.0;
+    Stream far = crowd.touching(0);
+    far.perSecond = CAPACITY / 10.0;
+    crowd.run(4);
+    crowd.run(2);
+    assertThat(far.refused).isEmpty();
+    assertThat(percentile(far.served, 99)).isLessThan(millis + 20);
+    assertThat(percentile(others.served, 99)).isLessThan(20);
+  }
+
+  @Test
+  void slowSyncsCostOnlyTheirOwnLengthFromTheFirstMoment() {
+    crowd.syncMillis = 20;
+    Stream users = running(0.7 * CAPACITY);
+    crowd.syncMillis = 45;
+    crowd.run(1);
+    assertThat(percentile(users.served, 99)).isLessThan(60);
+  }
+
   @Test
   void aDiskThatTurnsSlowIsNoOverload() {
     Stream users = running(0.8 * CAPACITY);

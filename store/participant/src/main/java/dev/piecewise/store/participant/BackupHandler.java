@@ -22,7 +22,7 @@ final class BackupHandler {
 
   private record Waiting(Backup.Request request, Deque<AttemptId> awaited) {}
 
-  private final long reign;
+  private final long leadership;
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
   private final Keyspace keyspace;
@@ -44,12 +44,12 @@ final class BackupHandler {
   private long readAfter;
 
   BackupHandler(
-      long reign,
+      long leadership,
       WritePipeline writePipeline,
       SlotOwnership slotOwnership,
       Keyspace keyspace,
       PreparedTransactions preparedTransactions) {
-    this.reign = reign;
+    this.leadership = leadership;
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
     this.keyspace = keyspace;
@@ -89,6 +89,11 @@ final class BackupHandler {
         enqueue(request, false);
       }
       case Backup.AwaitDecisions() -> enqueue(request, true);
+      case Backup.ReadEntries read -> {
+        if (BackupEntryReader.isWithin(read, request.slot())) {
+          enqueue(request, false);
+        }
+      }
       case Backup.ReadPage read -> {
         if (ScanCursors.slotOf(read.cursor()) == request.slot()) {
           enqueue(request, true);
@@ -111,12 +116,14 @@ final class BackupHandler {
   void found(List<Disk.Row> rows, Context context) {
     if (!mayAnswer(reading)) {
       context.mark("dropped a backup's read");
+    } else if (reading.query() instanceof Backup.ReadEntries read) {
+      answer(reading, BackupEntryReader.answer(read, rows));
     } else if (page == null) {
       answerChanges(rows);
     } else {
       page.found(rows, changeLog.committedSequence());
       if (!page.isDone()) {
-        context.send(context.self(Table.REPLICA), page.nextQuery(reign));
+        context.send(context.self(Table.REPLICA), page.nextQuery(leadership));
         return;
       }
       // A split meanwhile may have deleted some of the page's rows.
@@ -166,8 +173,10 @@ final class BackupHandler {
     reading = request;
     Table.Query query;
     if (request.query() instanceof Backup.ReadPage read) {
-      page = new BackupPageReader(read, endOfSlots());
-      query = page.nextQuery(reign);
+      page = new BackupPageReader(read, endOfSlots(), keyspace.fence());
+      query = page.nextQuery(leadership);
+    } else if (request.query() instanceof Backup.ReadEntries read) {
+      query = BackupEntryReader.query(read, leadership);
     } else {
       readAfter = startOf(request).orElseThrow();
       int bytes =
@@ -176,7 +185,7 @@ final class BackupHandler {
               : ((Backup.ReadChanges) request.query()).bytes();
       query =
           new Table.Scan(
-              reign,
+              leadership,
               ReadPurpose.BACKUP.id(),
               RowKeys.changeBatch(readAfter + 1),
               RowKeys.changeBatch(Long.MAX_VALUE),

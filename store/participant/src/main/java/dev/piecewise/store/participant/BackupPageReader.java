@@ -4,6 +4,8 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.IdFence;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,13 +21,14 @@ import java.util.TreeSet;
  * those keys are read again with their bodies, and may reflect later batches than the others.
  */
 final class BackupPageReader {
-  private static final int MOST_ROWS = 1_024;
+  static final int MOST_ROWS = 1_024;
 
   /** Each may have grown to a megabyte since the scan, so only a few are read at once. */
   private static final int ROWS_PER_LARGE_VALUE = 64;
 
   private final Backup.ReadPage request;
   private final long end;
+  private final IdFence fence;
   private final NavigableMap<Bytes, Backup.Row> rows = new TreeMap<>();
 
   /** The rows that have yet to be read with their bodies. */
@@ -38,7 +41,8 @@ final class BackupPageReader {
   private long largeBytes;
 
   /** Takes the cursor at which the shard's slots end. */
-  BackupPageReader(Backup.ReadPage request, long end) {
+  BackupPageReader(Backup.ReadPage request, long end, IdFence fence) {
+    this.fence = fence;
     this.request = request;
     this.end = end;
     limit = Math.clamp(request.rows(), 1, MOST_ROWS);
@@ -52,17 +56,17 @@ final class BackupPageReader {
     return scanned && outlines.isEmpty();
   }
 
-  Table.Query nextQuery(long reign) {
+  Table.Query nextQuery(long leadership) {
     long id = ReadPurpose.BACKUP.id();
     if (!scanned) {
-      return new Table.Scan(reign, id, rowAt(request.cursor()), rowAt(end), limit + 1);
+      return new Table.Scan(leadership, id, rowAt(request.cursor()), rowAt(end), limit + 1);
     }
     var keys = new ArrayList<Bytes>();
     for (Bytes row : nextOutlines()) {
       keys.add(row);
       keys.add(RowKeys.bodyOf(row));
     }
-    return new Table.Read(reign, id, keys);
+    return new Table.Read(leadership, id, keys);
   }
 
   /** Takes the answer to {@link #nextQuery}, which reflects the batches up to {@code batch}. */
@@ -76,7 +80,11 @@ final class BackupPageReader {
 
   Backup.Page result(long expiredBelowMillis) {
     return new Backup.Page(
-        next, sequence, List.copyOf(rows.headMap(rowAt(next)).values()), expiredBelowMillis);
+        next,
+        sequence,
+        List.copyOf(rows.headMap(rowAt(next)).values()),
+        expiredBelowMillis,
+        fence.closed());
   }
 
   /** The row after the page, if there is one, says where the next page begins. */
@@ -93,9 +101,12 @@ final class BackupPageReader {
       switch (row.value()) {
         case ShardRow.Data(VersionedValue cell) when cell.isOutline() -> outlines.add(row.key());
         case ShardRow.Data(VersionedValue cell) when cell.isPresent() ->
-            put(row.key(), batch, cell.value().map(Backup.Value::new));
-        case ShardRow.OutcomeRecord id ->
-            put(row.key(), batch, Optional.of(new Backup.Outcome(id.outcome())));
+            put(row.key(), batch, Backup.contentOf(cell));
+        case ShardRow.OutcomeRecord id -> {
+          RecordedOutcome outcome =
+              id.isCoveredBy(fence) ? RecordedOutcome.uncertain() : id.outcome();
+          put(row.key(), batch, Optional.of(new Backup.Outcome(outcome)));
+        }
         default -> {}
       }
     }
@@ -107,15 +118,18 @@ final class BackupPageReader {
     answer.forEach(row -> values.put(row.key(), row.value()));
     long lastCursor = 0;
     for (Bytes row : nextOutlines()) {
-      Optional<Bytes> value = Optional.empty();
+      Optional<Backup.Content> content = Optional.empty();
       if (values.get(row) instanceof ShardRow.Data(VersionedValue cell)) {
-        value =
+        content =
             cell.isOutline()
-                ? Optional.of(((ShardRow.LargeValue) values.get(RowKeys.bodyOf(row))).value())
-                : cell.value();
+                ? Optional.of(
+                    new Backup.Value(
+                        ((ShardRow.LargeValue) values.get(RowKeys.bodyOf(row))).value(),
+                        cell.expiry()))
+                : Backup.contentOf(cell);
         largeBytes += cell.length();
       }
-      put(row, batch, value.map(Backup.Value::new));
+      put(row, batch, content);
       outlines.remove(row);
       lastCursor = RowKeys.cursorIn(row);
     }

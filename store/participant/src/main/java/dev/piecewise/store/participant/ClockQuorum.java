@@ -42,6 +42,10 @@ final class ClockQuorum {
     return readings.size() >= majority();
   }
 
+  boolean hasAll() {
+    return hasMajority() && readings.size() == polled.size();
+  }
+
   long reachedMillis() {
     return reachedMillis;
   }
@@ -59,11 +63,11 @@ final class ClockQuorum {
     readings.clear();
     for (int node : polled) {
       if (node == context.self().node()) {
-        heard(new ClockPoll.Reading(node, context.clockMillis()));
+        heard(new ClockPoll.Reading(node, context.clockMillis(), 0));
       } else {
         context.send(
             ClockPoll.at(node, shard.shard()),
-            new ClockPoll.Request(context.self(ClockPoll.REPLICA)));
+            new ClockPoll.Request(context.self(ClockPoll.REPLICA), 0));
       }
     }
   }
@@ -106,7 +110,7 @@ final class ClockQuorum {
   }
 
   /** Whether the clocks that have yet to answer could make a majority past this deadline. */
-  private boolean mayHavePassed(long untilMillis) {
+  boolean mayHavePassed(long untilMillis) {
     long before = readings.values().stream().filter(millis -> millis <= untilMillis).count();
     return polled.size() - before >= majority();
   }

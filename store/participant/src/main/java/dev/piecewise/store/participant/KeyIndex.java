@@ -16,7 +16,7 @@ import java.util.List;
  * serves all but the scans of ranges.
  */
 final class KeyIndex {
-  private final long reign;
+  private final long leadership;
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
   private final Keyspace keyspace;
@@ -24,12 +24,12 @@ final class KeyIndex {
   private boolean begun;
 
   KeyIndex(
-      long reign,
+      long leadership,
       WritePipeline writePipeline,
       SlotOwnership slotOwnership,
       Keyspace keyspace,
       int pageRows) {
-    this.reign = reign;
+    this.leadership = leadership;
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
     this.keyspace = keyspace;
@@ -80,6 +80,6 @@ final class KeyIndex {
     Bytes end = RowKeys.dataFrom(ScanCursors.startOf(slotOwnership.heldSlots().last() + 1));
     writePipeline.sendOnceDurable(
         context.self(Table.REPLICA),
-        new Table.Scan(reign, ReadPurpose.INDEX.id(), row, end, pageRows));
+        new Table.Scan(leadership, ReadPurpose.INDEX.id(), row, end, pageRows));
   }
 }

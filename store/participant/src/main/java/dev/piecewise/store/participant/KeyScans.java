@@ -4,6 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.KeyRanges;
 import dev.piecewise.store.contracts.shard.ScanCursors;
@@ -27,11 +28,12 @@ final class KeyScans {
   /** A scan that meets more is not answered, since its page would not fit in memory. */
   static final int MOST_KEYS_OF_A_CURSOR = 4_096;
 
-  private final long reign;
+  private final long leadership;
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
   private final Keyspace keyspace;
   private final PreparedTransactions preparedTransactions;
+  private final ExpiryClock expiryClock;
   private final int pageRows;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
 
@@ -54,17 +56,19 @@ final class KeyScans {
   }
 
   KeyScans(
-      long reign,
+      long leadership,
       WritePipeline writePipeline,
       SlotOwnership slotOwnership,
       Keyspace keyspace,
       PreparedTransactions preparedTransactions,
+      ExpiryClock expiryClock,
       int pageRows) {
-    this.reign = reign;
+    this.leadership = leadership;
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
     this.keyspace = keyspace;
     this.preparedTransactions = preparedTransactions;
+    this.expiryClock = expiryClock;
     this.pageRows = pageRows;
   }
 
@@ -144,7 +148,7 @@ final class KeyScans {
     }
     var keys = new ArrayList<Bytes>();
     for (Disk.Row row : rows) {
-      if (((ShardRow.Data) row.value()).cell().isPresent() && RowKeys.cursorIn(row.key()) < next) {
+      if (isShown(row, context) && RowKeys.cursorIn(row.key()) < next) {
         keys.add(keyIn(row));
       }
     }
@@ -154,10 +158,10 @@ final class KeyScans {
   private void readRange(List<Disk.Row> rows, Context context) {
     Shard.Scan scan = scanning.scan();
     if (isStillOwned(scan)) {
-      range.found(rows);
+      range.found(rows, row -> isShown(row, context));
       Optional<Shard.Keys> page = range.page();
       if (page.isEmpty()) {
-        context.send(context.self(Table.REPLICA), range.nextQuery(reign));
+        context.send(context.self(Table.REPLICA), range.nextQuery(leadership));
         return;
       }
       context.mark(
@@ -168,6 +172,13 @@ final class KeyScans {
     }
     range = null;
     scanning = null;
+  }
+
+  /** It cannot wait for an overdue key to end, since it takes no locks. */
+  private boolean isShown(Disk.Row row, Context context) {
+    VersionedValue cell = ((ShardRow.Data) row.value()).cell();
+    return cell.isPresent()
+        && (cell.expiry().isEmpty() || cell.endMillis() >= expiryClock.estimate(context));
   }
 
   private boolean isReady(Waiting survey) {
@@ -183,14 +194,14 @@ final class KeyScans {
     scanning = page;
     if (page.scan().prefix().isPresent()) {
       range = new RangeReader(page.scan(), page.rows());
-      writePipeline.sendOnceDurable(context.self(Table.REPLICA), range.nextQuery(reign));
+      writePipeline.sendOnceDurable(context.self(Table.REPLICA), range.nextQuery(leadership));
       return;
     }
     Bytes from = RowKeys.dataFrom(page.scan().cursor());
     Bytes to = RowKeys.dataFrom(end());
     writePipeline.sendOnceDurable(
         context.self(Table.REPLICA),
-        new Table.Scan(reign, ReadPurpose.SCAN.id(), from, to, page.rows() + 1));
+        new Table.Scan(leadership, ReadPurpose.SCAN.id(), from, to, page.rows() + 1));
   }
 
   private boolean isStillOwned(Shard.Scan scan) {

@@ -1,17 +1,22 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.backup.ChangeBatch;
+import dev.piecewise.store.contracts.ops.StreamEntry;
 import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.IdFence;
+import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The clients' keys and ids: what parts are judged by, and what committing them changes. */
 final class Keyspace {
@@ -20,9 +25,15 @@ final class Keyspace {
   private final RowCache rowCache;
   private final WritePipeline writePipeline;
   private final SplitCheckpoint splitCheckpoint;
+  private final StreamWriter streamWriter;
+  private final ExpiryIndex expiries;
   private VoteEvaluator voteEvaluator;
   private ShardRow.LastLoss lastLoss = NO_LOSS;
   private ShardRow.KeyCount count = ShardRow.KeyCount.ZERO;
+  private Optional<ShardRow.HistoryGap> gap = Optional.empty();
+  private Optional<IdFence> fence = Optional.empty();
+  private List<Long> fencesRaised = List.of();
+  private boolean historyBegun = true;
 
   /** How many outcomes of dated ids this leader has written. */
   private long datedIdsWritten;
@@ -34,24 +45,35 @@ final class Keyspace {
       RowCache rowCache,
       WritePipeline writePipeline,
       SplitCheckpoint splitCheckpoint,
-      int generationsKept) {
+      ParticipantSettings settings) {
     this.rowCache = rowCache;
     this.writePipeline = writePipeline;
     this.splitCheckpoint = splitCheckpoint;
-    voteEvaluator = VoteEvaluator.first(generationsKept);
+    voteEvaluator = VoteEvaluator.first(settings.generationsKept());
+    expiries = new ExpiryIndex(writePipeline);
+    streamWriter = new StreamWriter(rowCache, writePipeline, settings.limits().pageRows());
   }
 
   /** See {@link VoteGarbageCollector#forgetRecovered}. */
   void forgetRecovered() {
-    voteEvaluator = VoteEvaluator.first(voteEvaluator.generationsKept());
+    judgeBy(VoteEvaluator.first(voteEvaluator.generationsKept()));
+    expiries.forgetRecovered();
     lastLoss = NO_LOSS;
     count = ShardRow.KeyCount.ZERO;
+    gap = Optional.empty();
+    fence = Optional.empty();
+    fencesRaised = List.of();
+    historyBegun = true;
   }
 
   void recover(ShardRow.Generation generation) {
-    voteEvaluator =
+    judgeBy(
         new VoteEvaluator(
-            generation.number(), voteEvaluator.generationsKept(), generation.expiredBelowMillis());
+            generation.number(), voteEvaluator.generationsKept(), generation.expiredBelowMillis()));
+    gap = generation.gap();
+    fence = generation.fence();
+    fencesRaised = generation.fencesRaised();
+    historyBegun = generation.historyBegun();
   }
 
   void recover(ShardRow.KeyCount keyCount) {
@@ -74,6 +96,45 @@ final class Keyspace {
     writePipeline.changeLog().endSubscriptions();
     lastLoss = new ShardRow.LastLoss(name, forcedAt);
     writePipeline.put(RowKeys.LAST_LOSS, lastLoss);
+  }
+
+  boolean hasHistoryBegun() {
+    return historyBegun;
+  }
+
+  /** For a table from before version 3, at its first start. */
+  void beginHistory(long stampsBelow, long deadlinesBelowMillis) {
+    historyBegun = true;
+    gap =
+        Optional.of(
+            new ShardRow.HistoryGap(stampsBelow, deadlinesBelowMillis, voteEvaluator.generation()));
+    logGeneration();
+  }
+
+  Optional<ShardRow.HistoryGap> gap() {
+    return gap;
+  }
+
+  IdFence fence() {
+    return fence.orElse(IdFence.NONE);
+  }
+
+  /** A replica keeps the order for good, and must not close again what was reopened since. */
+  void raise(Reconciliation.RaiseFence order) {
+    if (!fencesRaised.contains(order.name())) {
+      fencesRaised = Stream.concat(fencesRaised.stream(), Stream.of(order.name())).toList();
+      setFence(fence().and(order.fence()));
+    }
+  }
+
+  void setFence(IdFence next) {
+    fence = Optional.of(next);
+    logGeneration();
+    writePipeline.keepReadsBehind();
+  }
+
+  ExpiryIndex expiries() {
+    return expiries;
   }
 
   VoteEvaluator judge() {
@@ -104,6 +165,9 @@ final class Keyspace {
   }
 
   Vote vote(PendingRequest request) {
+    if (fence.isPresent()) {
+      request.subtransaction.claim().ifPresent(claim -> markIfFenced(claim.id(), request.idRow()));
+    }
     var mask = new VersionMask(lastLoss.name());
     Subtransaction part = mask.unmask(request.judged());
     Vote vote = voteEvaluator.vote(part, request::cellOf, _ -> request.idRow().outcome());
@@ -111,9 +175,13 @@ final class Keyspace {
   }
 
   /** Makes the writes of a request on which {@code voter} said yes, or of a share of its part. */
-  void commit(PendingRequest request, Subtransaction share, VoteEvaluator voter) {
+  void commit(PendingRequest request, Subtransaction share, VoteEvaluator voter, Context context) {
     ShardRow.KeyCount before = count;
+    List<StreamEntry.Stamp> stamps = StreamWriter.stamp(request, share, context);
     voter.writes(share, request::cellOf).forEach((key, value) -> write(request.rowOf(key), value));
+    if (!stamps.isEmpty()) {
+      streamWriter.addEntries(request, share, stamps);
+    }
     Optional<AttemptId> acrossShards =
         request.spansShards() ? Optional.of(request.attemptId) : Optional.empty();
     if (share.claim().isPresent()) {
@@ -129,10 +197,10 @@ final class Keyspace {
               voteEvaluator.generation(),
               acrossShards,
               request.spansShards() ? request.slots : List.of(),
-              !TransactionIds.isDated(idClaim.id())));
+              !TransactionIds.isDated(idClaim.id()),
+              gap.isEmpty() || request.attemptId.stamp() >= gap.get().stampsBelow()));
     }
     logCountUnless(before);
-    writePipeline.commitHistory().add(request);
     if (writePipeline.changeLog().isOn()) {
       int omitted =
           ChangeBatch.Commit.stepsOf(request.subtransaction) - ChangeBatch.Commit.stepsOf(share);
@@ -141,21 +209,37 @@ final class Keyspace {
           .changeLog()
           .append(
               new ChangeBatch.Commit(
-                  share, acrossShards, request.slots.size(), omitted, number, 0));
+                  share, acrossShards, request.slots.size(), omitted, number, 0, stamps));
+    }
+  }
+
+  void markUncertain(Bytes id) {
+    CachedRow row = rowCache.inUse(RowKeys.id(id));
+    // Each replica keeps the operator's list until it has led, so most marks are repeats. The
+    // id may have been forgotten since, and no resend could take effect then either.
+    boolean isNews =
+        row.outcome()
+            .map(it -> !it.isUncertain())
+            .orElse(!voteEvaluator.hasExpired(TransactionIds.deadlineOf(id)));
+    writeMark(id, row);
+    if (isNews) {
+      writePipeline.changeLog().endSubscriptions();
+    }
+  }
+
+  /** The mark outlasts a reopening. A backup that misses it has the fence. */
+  private void markIfFenced(Bytes id, CachedRow row) {
+    if (row.get() instanceof ShardRow.OutcomeRecord known
+        ? known.isCoveredBy(fence())
+        : fence().coversUnknown(id)) {
+      writeMark(id, row);
     }
   }
 
   /** The attempt that committed stays on record, since an {@link OutcomeSearch} may need it. */
-  void markUncertain(Bytes id) {
+  private void writeMark(Bytes id, CachedRow row) {
     ShardRow.KeyCount before = count;
-    CachedRow row = rowCache.inUse(RowKeys.id(id));
     var known = Optional.ofNullable((ShardRow.OutcomeRecord) row.get());
-    // Each replica keeps the operator's list until it has led, so most marks are repeats. The
-    // id may have been forgotten since, and no resend could take effect then either.
-    boolean isNews =
-        known
-            .map(it -> !it.outcome().isUncertain())
-            .orElse(!voteEvaluator.hasExpired(TransactionIds.deadlineOf(id)));
     write(
         row,
         new ShardRow.OutcomeRecord(
@@ -163,12 +247,10 @@ final class Keyspace {
             voteEvaluator.generation(),
             known.flatMap(ShardRow.OutcomeRecord::attempt),
             known.map(ShardRow.OutcomeRecord::slots).orElse(List.of()),
-            !TransactionIds.isDated(id)));
+            !TransactionIds.isDated(id),
+            false));
     logCountUnless(before);
     writePipeline.keepReadsBehind();
-    if (isNews) {
-      writePipeline.changeLog().endSubscriptions();
-    }
   }
 
   /** Adds an undated id's outcome that the first release wrote to the count. */
@@ -202,6 +284,10 @@ final class Keyspace {
 
   private void write(CachedRow row, VersionedValue versionedValue) {
     int delta = (versionedValue.isPresent() ? 1 : 0) - (row.cell().isPresent() ? 1 : 0);
+    expiries.update(row, versionedValue);
+    if (row.cell().isStream()) {
+      streamWriter.deleteEntries(row, versionedValue);
+    }
     put(row, new ShardRow.Data(versionedValue), delta);
     if (delta != 0) {
       KeyIndex.update(row.key, delta > 0, writePipeline);
@@ -239,10 +325,25 @@ final class Keyspace {
 
   private void change(VoteEvaluator next) {
     if (!next.equals(voteEvaluator)) {
-      voteEvaluator = next;
-      writePipeline.put(
-          RowKeys.GENERATION,
-          new ShardRow.Generation(next.generation(), next.expiredBelowMillis()));
+      judgeBy(next);
+      logGeneration();
     }
+  }
+
+  private void judgeBy(VoteEvaluator next) {
+    voteEvaluator = next;
+    writePipeline.commitHistory().enter(next.generation());
+  }
+
+  private void logGeneration() {
+    writePipeline.put(
+        RowKeys.GENERATION,
+        new ShardRow.Generation(
+            voteEvaluator.generation(),
+            voteEvaluator.expiredBelowMillis(),
+            gap,
+            fence,
+            fencesRaised,
+            historyBegun));
   }
 }

@@ -34,7 +34,7 @@ final class LargeValueLoader {
   /** A request may queue here for so many times as long as it may for its keys. */
   private static final int PATIENCE_FACTOR = 4;
 
-  private final long reign;
+  private final long leadership;
   private final RowCache rowCache;
   private final WritePipeline writePipeline;
   private final LockManager lockManager;
@@ -54,12 +54,12 @@ final class LargeValueLoader {
   private long awaitedBytes;
 
   LargeValueLoader(
-      long reign,
+      long leadership,
       RowCache rowCache,
       WritePipeline writePipeline,
       LockManager lockManager,
       ParticipantSettings participantSettings) {
-    this.reign = reign;
+    this.leadership = leadership;
     this.rowCache = rowCache;
     this.writePipeline = writePipeline;
     this.lockManager = lockManager;
@@ -136,7 +136,7 @@ final class LargeValueLoader {
     }
     List<Bytes> bodies = outlines.keySet().stream().sorted().toList();
     writePipeline.sendOnceDurable(
-        context.self(Table.REPLICA), new Table.Read(reign, ReadPurpose.BODIES.id(), bodies));
+        context.self(Table.REPLICA), new Table.Read(leadership, ReadPurpose.BODIES.id(), bodies));
   }
 
   /** Takes the table's answer, and returns the tasks that waited for it. */

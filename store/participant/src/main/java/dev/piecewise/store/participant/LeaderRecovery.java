@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Reads what earlier leaders have left. Nothing is served until all their locks are held again. */
 final class LeaderRecovery {
-  private final long reign;
+  private final long leadership;
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
   private final SplitCheckpoint splitCheckpoint;
@@ -18,7 +18,9 @@ final class LeaderRecovery {
   private final long forcedAt;
   private final SplitReceiver splitReceiver;
   private final SplitChildRecovery splitChildRecovery;
-  private final boolean hasUpkeep;
+  private final VoteGarbageCollector voteGarbageCollector;
+  private final CommittedVotes committedVotes;
+  private final long horizonMillis;
 
   /** Whether the table must be mended before anything is recovered from it. */
   private boolean torn;
@@ -27,26 +29,30 @@ final class LeaderRecovery {
   private int recoveriesLeft;
 
   LeaderRecovery(
-      long reign,
+      long leadership,
       WritePipeline writePipeline,
       SlotOwnership slotOwnership,
       SplitCheckpoint splitCheckpoint,
       Keyspace keyspace,
       ShardAdmission shardAdmission,
       long forcedAt,
+      VoteGarbageCollector voteGarbageCollector,
+      CommittedVotes committedVotes,
+      long horizonMillis,
       SplitReceiver splitReceiver,
-      SplitChildRecovery splitChildRecovery,
-      boolean hasUpkeep) {
-    this.reign = reign;
+      SplitChildRecovery splitChildRecovery) {
+    this.leadership = leadership;
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
     this.splitCheckpoint = splitCheckpoint;
     this.keyspace = keyspace;
     this.shardAdmission = shardAdmission;
     this.forcedAt = forcedAt;
+    this.voteGarbageCollector = voteGarbageCollector;
+    this.committedVotes = committedVotes;
+    this.horizonMillis = horizonMillis;
     this.splitReceiver = splitReceiver;
     this.splitChildRecovery = splitChildRecovery;
-    this.hasUpkeep = hasUpkeep;
   }
 
   void begin(Context context) {
@@ -67,14 +73,15 @@ final class LeaderRecovery {
     return undecidedScanned && recoveriesLeft == 0;
   }
 
-  /** Takes the rows of the undecided attempts, and returns the tasks that hold their keys again. */
-  List<RowTask.Recovery> recoverUndecided(List<Disk.Row> rows, Context context) {
+  /** Takes the numbered rows and the packs, and returns the tasks that hold keys again. */
+  List<RowTask.Recovery> recoverUndecided(List<Disk.Row> stored, Context context) {
+    List<Disk.Row> rows = CommittedYes.resolve(stored);
     Require.that(!undecidedScanned, "a table is scanned once for each recovery");
     if (torn) {
       torn = false;
       splitCheckpoint.drop();
       if (slotOwnership.ownsAny()) {
-        splitChildRecovery.mend(context);
+        splitChildRecovery.mend(rows, context);
         return List.of();
       }
       splitReceiver.onTorn();
@@ -85,14 +92,21 @@ final class LeaderRecovery {
       return List.of();
     }
     keyspace.noteForced(forcedAt);
-    recoveriesLeft = rows.size();
+    if (!voteGarbageCollector.hasHistoryBegun() || !keyspace.hasHistoryBegun()) {
+      keyspace.beginHistory(
+          voteGarbageCollector.beginHistory(), context.clockMillis() + horizonMillis);
+    }
+    committedVotes.recover(rows);
     var recoveries = new ArrayList<RowTask.Recovery>();
     for (Disk.Row row : rows) {
-      var prepared = (ShardRow.Prepared) row.value();
-      PendingRequest pendingRequest = PendingRequest.of(prepared);
-      shardAdmission.begin(pendingRequest);
-      recoveries.add(new RowTask.Recovery(pendingRequest, prepared, RowKeys.seatIn(row.key())));
+      if (row.value() instanceof ShardRow.Prepared prepared) {
+        PendingRequest pendingRequest = PendingRequest.of(prepared);
+        shardAdmission.begin(pendingRequest);
+        recoveries.add(
+            new RowTask.Recovery(pendingRequest, prepared, RowKeys.rowNumberIn(row.key())));
+      }
     }
+    recoveriesLeft = recoveries.size();
     return recoveries;
   }
 
@@ -102,17 +116,14 @@ final class LeaderRecovery {
   }
 
   private List<Table.Request> firstQueries() {
-    var summary = new ArrayList<>(RowKeys.SUMMARY);
-    if (hasUpkeep) {
-      summary.addAll(RowKeys.UPKEEP);
-    }
+
     return List.of(
-        new Table.Read(reign, ReadPurpose.SUMMARY.id(), summary),
+        new Table.Read(leadership, ReadPurpose.SUMMARY.id(), RowKeys.SUMMARY),
         new Table.Scan(
-            reign,
+            leadership,
             ReadPurpose.UNDECIDED.id(),
             RowKeys.UNDECIDED_FROM,
-            RowKeys.UNDECIDED_TO,
+            RowKeys.PACKS_TO,
             Integer.MAX_VALUE));
   }
 }

@@ -83,6 +83,7 @@ final class LockQueue {
     return switch (need.mode()) {
       case READ -> reads;
       case WRITE -> writes;
+      case APPEND -> credits;
       case ADD -> need.isCredit() ? credits : debits;
     };
   }

@@ -10,10 +10,11 @@ import java.util.Map;
 
 /** What a part needs of one row. */
 final class LockRequest {
-  /** Readers share a key, and so do adders while their floors allow. */
+  /** Readers share a key, and so do adders while their floors allow, and those who add entries. */
   enum Mode {
     READ,
     ADD,
+    APPEND,
     WRITE
   }
 
@@ -94,6 +95,9 @@ final class LockRequest {
 
   /** The mode on its row as that is now. An add that is bound to fail only reads. */
   Mode currentMode() {
+    if (mode == Mode.APPEND) {
+      return cached.cell().isPresent() && !cached.cell().isStream() ? Mode.READ : mode;
+    }
     if (mode != Mode.ADD) {
       return mode;
     }
@@ -130,6 +134,12 @@ final class LockRequest {
         && floor <= LARGEST_NUMBER) {
       return new LockRequest(row, Mode.ADD, delta, Math.max(floor, -2 * LARGEST_NUMBER) - delta);
     }
+    if (op instanceof Op.IfNumber) {
+      return new LockRequest(row, Mode.ADD, 0, -2 * LARGEST_NUMBER);
+    }
+    if (op instanceof Op.AddEntry) {
+      return plain(row, Mode.APPEND);
+    }
     return plain(row, OpEvaluator.mayWrite(op) ? Mode.WRITE : Mode.READ);
   }
 
@@ -138,7 +148,7 @@ final class LockRequest {
       return new LockRequest(
           row, Mode.ADD, delta + next.delta, Math.max(least, next.least - delta));
     }
-    return plain(row, mode == Mode.READ && next.mode == Mode.READ ? Mode.READ : Mode.WRITE);
+    return plain(row, mode == next.mode && mode != Mode.ADD ? mode : Mode.WRITE);
   }
 
   private static LockRequest plain(Bytes row, Mode mode) {

@@ -10,7 +10,7 @@ import dev.piecewise.store.contracts.table.Table;
  */
 final class MoveHandler {
   private final int shard;
-  private final long reign;
+  private final long leadership;
   private final WritePipeline writePipeline;
   private long epoch;
 
@@ -22,9 +22,9 @@ final class MoveHandler {
 
   private boolean done;
 
-  MoveHandler(int shard, long reign, WritePipeline writePipeline) {
+  MoveHandler(int shard, long leadership, WritePipeline writePipeline) {
     this.shard = shard;
-    this.reign = reign;
+    this.leadership = leadership;
     this.writePipeline = writePipeline;
   }
 
@@ -54,7 +54,7 @@ final class MoveHandler {
     if (number == write) {
       write = 0;
       context.send(
-          context.self(Table.REPLICA), new Table.ChangeMembers(reign, move.members(), epoch));
+          context.self(Table.REPLICA), new Table.ChangeMembers(leadership, move.members(), epoch));
     }
   }
 

@@ -13,7 +13,7 @@ import java.util.Optional;
  * than votes, so this is often the only proof left that an attempt committed.
  */
 final class OutcomeSearch {
-  private final long reign;
+  private final long leadership;
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
   private final int pageRows;
@@ -25,8 +25,8 @@ final class OutcomeSearch {
   private Optional<Bytes> heldId = Optional.empty();
 
   OutcomeSearch(
-      long reign, WritePipeline writePipeline, SlotOwnership slotOwnership, int pageRows) {
-    this.reign = reign;
+      long leadership, WritePipeline writePipeline, SlotOwnership slotOwnership, int pageRows) {
+    this.leadership = leadership;
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
     this.pageRows = pageRows;
@@ -65,6 +65,6 @@ final class OutcomeSearch {
     Bytes end = RowKeys.idsIn(request.slot()).to();
     writePipeline.sendOnceDurable(
         context.self(Table.REPLICA),
-        new Table.Scan(reign, ReadPurpose.OUTCOMES.id(), row, end, pageRows));
+        new Table.Scan(leadership, ReadPurpose.OUTCOMES.id(), row, end, pageRows));
   }
 }

@@ -25,16 +25,16 @@ final class PartialVoteCollector {
   /** Beyond so many, a stretch keeps all that the last one did, until that one has grown long. */
   private static final int MANY_STRETCHES = 64;
 
-  /** Long is this share of all that is thinned, so their number grows as a logarithm. */
+  /** Long is this share of all that is collected, so their number grows as a logarithm. */
   private static final int LONG_STRETCHES_IN_ALL = 4;
 
   private static final int PAGES_AT_ONCE = 16;
 
-  private final long reign;
+  private final long leadership;
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
-  private final FollowerRelay.Sender relay;
   private final PreparedTransactions preparedTransactions;
+  private final CommittedVotes committedVotes;
   private final ParticipantSettings participantSettings;
 
   /** See {@link ShardRow.PartialGcProgress}. */
@@ -46,7 +46,7 @@ final class PartialVoteCollector {
   /** What the peers have been asked about in this period, or 0. */
   private long askedBelow;
 
-  /** The slots that have answered since, and those that are clear of all that is yet to thin. */
+  /** The slots that have answered since, and those that are clear of all that is yet to collect. */
   private SlotWatermarks answered = new SlotWatermarks();
 
   private SlotWatermarks clear = new SlotWatermarks();
@@ -55,17 +55,17 @@ final class PartialVoteCollector {
   private Long sweepingBelow;
 
   PartialVoteCollector(
-      long reign,
+      long leadership,
       WritePipeline writePipeline,
       SlotOwnership slotOwnership,
-      FollowerRelay.Sender relay,
       PreparedTransactions preparedTransactions,
+      CommittedVotes committedVotes,
       ParticipantSettings participantSettings) {
-    this.reign = reign;
+    this.leadership = leadership;
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
-    this.relay = relay;
     this.preparedTransactions = preparedTransactions;
+    this.committedVotes = committedVotes;
     this.participantSettings = participantSettings;
   }
 
@@ -82,7 +82,7 @@ final class PartialVoteCollector {
   }
 
   /** Above every vote that it may have deleted. */
-  long thinnedBelow() {
+  long collectedBelow() {
     return stretches.isEmpty() ? 0 : stretches.getLast().below();
   }
 
@@ -94,7 +94,7 @@ final class PartialVoteCollector {
   /** The shard is about to be split. Both sides will hold its attempts, whatever their slots. */
   void share() {
     long below = preparedTransactions.decidedFrom(Long.MAX_VALUE);
-    if (participantSettings.upkeep().isPresent() && below > sharedBelow) {
+    if (below > sharedBelow) {
       sharedBelow = below;
       log();
     }
@@ -112,32 +112,30 @@ final class PartialVoteCollector {
   void heard(PeerShard.DecidedRange news, long forgottenBelow) {
     if (askedBelow != 0 && news.below() == askedBelow) {
       answered.raise(news.slots(), 1);
-      if (news.from() <= Math.max(forgottenBelow, thinnedBelow())) {
+      if (news.from() <= Math.max(forgottenBelow, collectedBelow())) {
         clear.raise(news.slots(), 1);
       }
     }
   }
 
-  /** Thins the stamps that were asked about a period ago. */
-  void thin(long forgottenBelow, Context context) {
-    long from = Math.max(forgottenBelow, thinnedBelow());
+  /** Collects the stamps that were asked about a period ago. */
+  void collect(long forgottenBelow, Context context) {
+    long from = Math.max(forgottenBelow, collectedBelow());
     if (askedBelow > from) {
       clear.raise(slotOwnership.slots(), 1);
       extend(new ShardRow.CollectedRange(from, askedBelow, clear.below(1)));
       log();
+      if (committedVotes.deleteIf(askedBelow, it -> mayHaveDeleted(it.attempt(), it.slots()))) {
+        context.mark("thinned a vote");
+      }
     }
     sweep(forgottenBelow, context);
   }
 
-  /**
-   * Asks all the other shards about the stamps that are sealed here. One that was silent last time
-   * may be behind a cut link.
-   */
+  /** Asks all the other shards about the stamps that are sealed here. */
   void canvass(long below, Context context) {
-    boolean askedBefore = askedBelow != 0;
-    SlotWatermarks answeredBefore = answered;
     stopAsking();
-    if (below <= thinnedBelow()) {
+    if (below <= collectedBelow()) {
       return;
     }
     askedBelow = below;
@@ -148,9 +146,6 @@ final class PartialVoteCollector {
             new PeerShard.QueryDecidedRange(below, slots.last(), context.self(PeerShard.SHARD));
         for (int node : peer.nodes()) {
           writePipeline.sendOnceDurable(PeerShard.at(node, peer.shard()), queryDecidedRange);
-        }
-        if (askedBefore && answeredBefore.leastIn(slots) == 0) {
-          relay.ask(peer, it -> new PeerShard.QueryDecidedRange(below, slots.last(), it), context);
         }
       }
     }
@@ -172,8 +167,8 @@ final class PartialVoteCollector {
   /** Goes on with the sweep, unless it is under way or has come to the end. */
   void sweep(long forgottenBelow, Context context) {
     long from = Math.max(forgottenBelow, sweptBelow);
-    if (sweepingBelow == null && from < thinnedBelow()) {
-      sweepingBelow = thinnedBelow();
+    if (sweepingBelow == null && from < collectedBelow()) {
+      sweepingBelow = collectedBelow();
       askForPage(RowKeys.votesFrom(from), context);
     }
   }
@@ -214,7 +209,7 @@ final class PartialVoteCollector {
     writePipeline.sendOnceDurable(
         context.self(Table.REPLICA),
         new Table.Scan(
-            reign,
+            leadership,
             ReadPurpose.VOTES.id(),
             from,
             RowKeys.votesFrom(sweepingBelow),
@@ -234,7 +229,7 @@ final class PartialVoteCollector {
 
   /** The first stretch may reach back to stamp 0, and is not counted. */
   private boolean isLong(ShardRow.CollectedRange collectedRange) {
-    long all = thinnedBelow() - stretches.getFirst().below();
+    long all = collectedBelow() - stretches.getFirst().below();
     return collectedRange.below() - collectedRange.from() >= all / LONG_STRETCHES_IN_ALL;
   }
 
@@ -246,10 +241,10 @@ final class PartialVoteCollector {
 
   private void log() {
     if (stretches.isEmpty() && sharedBelow == 0) {
-      writePipeline.delete(RowKeys.THINNED);
+      writePipeline.delete(RowKeys.PARTIAL_GC);
     } else {
       writePipeline.put(
-          RowKeys.THINNED, new ShardRow.PartialGcProgress(stretches, sweptBelow, sharedBelow));
+          RowKeys.PARTIAL_GC, new ShardRow.PartialGcProgress(stretches, sweptBelow, sharedBelow));
     }
   }
 }

@@ -31,7 +31,6 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 
 /**
  * One replica of a shard. While its table leads it runs a {@link ShardLeader}; otherwise it only
@@ -47,7 +46,6 @@ public final class Participant implements Machine<Object> {
           Reconciliation.SHARD,
           SplitTransfer.PEER,
           ClockPoll.REPLICA,
-          FollowerRelay.REPLICA,
           RecoveryPointCheck.SHARD,
           Backup.SHARD,
           Table.CLIENT);
@@ -58,8 +56,9 @@ public final class Participant implements Machine<Object> {
   /** The pool for what a node's leaders are writing beyond the bytes of its requests. */
   public static final String EXPANSION_MEMORY = "expansion";
 
-  /** The types that a participant puts in its table. */
-  public static final List<Class<?>> STORED = List.of(ShardRow.class);
+  /** The types that a participant puts in its table, and on its own disk. */
+  public static final List<Class<?>> STORED =
+      List.of(ShardRow.class, Reconciliation.RaiseFence.class);
 
   /**
    * For operators.
@@ -92,7 +91,7 @@ public final class Participant implements Machine<Object> {
 
   private final int shard;
   private final Optional<SlotRange> foundedWith;
-  private ParticipantSettings participantSettings;
+  private final ParticipantSettings participantSettings;
   private final String fetcher;
 
   /** Those who asked something since the last news of a leader, and will be told the next. */
@@ -136,17 +135,12 @@ public final class Participant implements Machine<Object> {
    */
   public static Blueprint blueprint(
       ShardMap founding, ParticipantSettings participantSettings, String fetcher) {
-    return blueprint(founding, () -> participantSettings, fetcher);
-  }
 
-  /** The same with settings that are read at each start. */
-  public static Blueprint blueprint(
-      ShardMap founding, Supplier<ParticipantSettings> participantSettings, String fetcher) {
     return new Blueprint(
         INTERFACES,
         self ->
             new Participant(
-                founding, ReplicaGroup.idOf(self.name()), participantSettings.get(), fetcher));
+                founding, ReplicaGroup.idOf(self.name()), participantSettings, fetcher));
   }
 
   /**
@@ -218,7 +212,7 @@ public final class Participant implements Machine<Object> {
     return shardLeader == null || shardLeader.isAtRest();
   }
 
-  /** Whether every id that it was told to mark as uncertain would outlive a crash. */
+  /** Whether every id that it was told to mark, and every fence, would outlive a crash. */
   public boolean hasStoredListedIds() {
     return listedIds.areDurable();
   }
@@ -234,13 +228,8 @@ public final class Participant implements Machine<Object> {
       hearTable(reply, context);
       return;
     }
-    if (message instanceof ClockPoll.Request(var asker)) {
-      context.send(asker, new ClockPoll.Reading(context.self().node(), context.clockMillis()));
-      return;
-    }
-    if (message instanceof FollowerRelay.Question question) {
-      context.mark("asked in a leader's place");
-      question.put(context);
+    if (message instanceof ClockPoll.Request(var asker, long tag)) {
+      context.send(asker, new ClockPoll.Reading(context.self().node(), context.clockMillis(), tag));
       return;
     }
     if (message instanceof RecoveryPointCheck.Invalidate(var ends, int node, long round)) {
@@ -255,6 +244,13 @@ public final class Participant implements Machine<Object> {
     if (learnsFrom(message, context)) {
       return;
     }
+    if (message instanceof Reconciliation.RaiseFence order) {
+      listedIds.add(order, context);
+      if (shardLeader != null) {
+        shardLeader.raiseFences(context);
+      }
+      return;
+    }
     if (message instanceof Reconciliation.MarkUncertain(var ids)) {
       listedIds.add(ids, context);
       if (shardLeader != null) {
@@ -262,13 +258,7 @@ public final class Participant implements Machine<Object> {
       }
       return;
     }
-    if (message instanceof Reconciliation.KeepHistory) {
-      participantSettings = participantSettings.keepingHistory(true);
-      if (shardLeader != null) {
-        shardLeader.keepHistory();
-      }
-      return;
-    }
+
     Optional<Ref<Shard.Reply>> client = clientOf(message);
     if (client.isPresent() && clients.size() < participantSettings.limits().clientsAdvised()) {
       clients.add(client.get());
@@ -276,7 +266,6 @@ public final class Participant implements Machine<Object> {
     if (shardLeader == null) {
       client.ifPresent(it -> advise(it, context));
       advisePeer(message, context);
-      passAnswerOn(message, context);
     } else if (shardLeader.isReadyFor(message)) {
       serve(message, context);
     } else if (early.size() < participantSettings.limits().requests()) {
@@ -379,7 +368,6 @@ public final class Participant implements Machine<Object> {
           shardLeader.take(question, uncheckedSlots.all(), context);
       case RecoveryPointCheck.Verified answer ->
           shardLeader.take(answer, context).forEach(it -> receive(it, context));
-      case FollowerRelay.Answer(var answer) -> shardLeader.take(answer, context);
       default -> throw new UnexpectedInput("a participant is sent only its own messages");
     }
   }
@@ -413,14 +401,6 @@ public final class Participant implements Machine<Object> {
     if (question instanceof PeerShard.QueryVote queryVote) {
       relocation()
           .ifPresent(owner -> context.send(queryVote.asker(), new PeerShard.Relocated(owner)));
-    }
-  }
-
-  private void passAnswerOn(Object message, Context context) {
-    if (message instanceof PeerShard.Message it
-        && FollowerRelay.isAnswer(it)
-        && leader != Shard.NO_LEADER) {
-      context.send(FollowerRelay.at(leader, shard), new FollowerRelay.Answer(it));
     }
   }
 

@@ -12,15 +12,6 @@ import java.util.Optional;
  * @param forgettingPeriod a vote is kept for three to five of these, and a coordinator's clock may
  *     lag by one before its attempts are refused
  * @param retention empty to keep dated ids, and the traces of deleted keys, for ever
- * @param upkeep empty if forgetting may simply wait for faults to end, as in most checks. With it,
- *     votes are deleted while a shard is out, and a split outlasts its leaders. Without it, three
- *     disks of 750 MiB were full after 417 MiB of traffic. It is on in production, and otherwise
- *     off so that the older checks keep their states and traces. Turn it on in a check of long
- *     outages. See journal/bug-40-votes-fill-disks.md
- * @param keepsHistory whether it keeps a {@link CommitHistory} from its start, by which {@code
- *     recover} finds the transactions that it leaves half applied. It is off while the cluster's
- *     version has no such rows, and in the checks that do not look at them. See
- *     journal/bug-242-lost-list.md
  */
 public record ParticipantSettings(
     Limits limits,
@@ -28,8 +19,7 @@ public record ParticipantSettings(
     Copying copying,
     Duration forgettingPeriod,
     Optional<Retention> retention,
-    Optional<Upkeep> upkeep,
-    boolean keepsHistory) {
+    Upkeep upkeep) {
   /** In production, whatever the retention time. */
   public static final int GENERATIONS_KEPT = 5;
 
@@ -102,27 +92,14 @@ public record ParticipantSettings(
   public record Retention(Duration time, int generations, Duration pause) {}
 
   /**
-   * How forgetting goes on while faults last.
+   * How forgetting goes on while faults last. See journal/bug-40-votes-fill-disks.md
    *
    * @param step the shortest step of a {@link SteppedTimer}
    * @param stalledPeriods after so many in which no vote was forgotten, {@link
    *     PartialVoteCollector} begins
+   * @param votesInPack see {@link CommittedVotes}
    */
-  public record Upkeep(Duration step, int stalledPeriods) {}
-
-  public ParticipantSettings(
-      Limits limits,
-      Patience patience,
-      Copying copying,
-      Duration forgettingPeriod,
-      Optional<Retention> retention) {
-    this(limits, patience, copying, forgettingPeriod, retention, Optional.empty(), false);
-  }
-
-  public ParticipantSettings keepingHistory(boolean keeps) {
-    return new ParticipantSettings(
-        limits, patience, copying, forgettingPeriod, retention, upkeep, keeps);
-  }
+  public record Upkeep(Duration step, int stalledPeriods, int votesInPack) {}
 
   public static ParticipantSettings production(Duration retention) {
     Duration kept = retention.plus(grace(retention));
@@ -134,8 +111,7 @@ public record ParticipantSettings(
         new Copying(1_024, 128 << 10, 16L << 20, 16, Duration.ofMillis(2), Duration.ofMillis(250)),
         forgettingPeriod,
         Optional.of(new Retention(kept, GENERATIONS_KEPT, Duration.ofMillis(250))),
-        Optional.of(new Upkeep(Duration.ofMillis(500), 6)),
-        true);
+        new Upkeep(Duration.ofMillis(500), 6, 64));
   }
 
   /**
@@ -144,6 +120,11 @@ public record ParticipantSettings(
    */
   public static Duration grace(Duration retention) {
     return Collections.max(List.of(retention.dividedBy(4), Duration.ofSeconds(4)));
+  }
+
+  /** How far ahead the deadline of a dated id may be. 0 in checks without dated ids that age. */
+  long horizonMillis() {
+    return retention.map(it -> it.time().toMillis()).orElse(0L);
   }
 
   int generationsKept() {

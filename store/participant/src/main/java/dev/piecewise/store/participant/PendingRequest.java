@@ -13,7 +13,6 @@ import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -55,6 +54,11 @@ final class PendingRequest implements RowTask {
   /** Null for a read, and until it has entered the {@link RowCache}. */
   CachedRow voteRow;
 
+  /**
+   * Null unless it holds keys, and the table has its vote only in its {@link ShardRow.Prepared}.
+   */
+  ShardRow.PreparedYes embeddedVote;
+
   Rank rank;
 
   /** How many patrols have found it waiting; for a holder, those since its vote was told. */
@@ -94,6 +98,12 @@ final class PendingRequest implements RowTask {
 
   /** See {@link Shard.Prepare#mayAwaitFunds}. */
   boolean mayAwaitFunds;
+
+  /** Whether it is the shard's own, and ends a key. It then has no client and no vote. */
+  boolean endsAKey;
+
+  /** How often the {@link KeyExpirer} has had it wait. */
+  int waitsForExpiry;
 
   private PendingRequest(
       AttemptId attemptId,
@@ -142,6 +152,12 @@ final class PendingRequest implements RowTask {
     pendingRequest.idElsewhere = prepare.id();
     pendingRequest.mayAwaitFunds = prepare.mayAwaitFunds();
     return pendingRequest;
+  }
+
+  static PendingRequest ending(AttemptId name, Subtransaction part) {
+    var end = new PendingRequest(name, Rank.OLDEST, List.of(part.slot()), part, null);
+    end.endsAKey = true;
+    return end;
   }
 
   static PendingRequest of(Shard.Read read) {
@@ -202,17 +218,6 @@ final class PendingRequest implements RowTask {
     return subtransaction.claim().map(Subtransaction.IdClaim::id).or(voteRow::idOfVote);
   }
 
-  boolean isInOneSlot() {
-    return lowestSlot == highestSlot;
-  }
-
-  /** Those of its rows, each once. */
-  List<Integer> ownSlots() {
-    return isInOneSlot()
-        ? List.of(slot)
-        : Arrays.stream(needs).map(need -> RowKeys.slotIn(need.row())).distinct().toList();
-  }
-
   /** A slot of one of its rows that is not among these, if there is one. */
   OptionalInt slotOutside(SlotRange owned) {
     if (owned.contains(lowestSlot) && owned.contains(highestSlot)) {
@@ -242,7 +247,7 @@ final class PendingRequest implements RowTask {
 
   @Override
   public Optional<AttemptId> votesOn() {
-    return isRead() ? Optional.empty() : Optional.of(attemptId);
+    return isRead() || endsAKey ? Optional.empty() : Optional.of(attemptId);
   }
 
   @Override
@@ -251,7 +256,7 @@ final class PendingRequest implements RowTask {
     for (LockRequest lockRequest : needs) {
       rows.add(lockRequest.row());
     }
-    if (!isRead()) {
+    if (!isRead() && !endsAKey) {
       rows.add(RowKeys.vote(attemptId));
     }
     return rows;

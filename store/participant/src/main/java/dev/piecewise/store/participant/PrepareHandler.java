@@ -32,6 +32,8 @@ final class PrepareHandler {
   private final ExpansionThrottle expansionThrottle;
   private final LargeValueLoader largeValueLoader;
   private final UncertainOutcomes uncertainOutcomes;
+  private final EntryReader entryReader;
+  private final KeyExpirer keyExpirer;
   private final int loggedResultBytes;
   private final int patrolsBeforeRefusing;
   private final SortedMap<AttemptId, PendingRequest> waiting = new TreeMap<>();
@@ -53,6 +55,8 @@ final class PrepareHandler {
       VoteGarbageCollector voteGarbageCollector,
       PartialVoteCollector partialVoteCollector,
       UncertainOutcomes uncertainOutcomes,
+      EntryReader entryReader,
+      KeyExpirer keyExpirer,
       ParticipantSettings participantSettings) {
     this.rowCache = rowCache;
     this.writePipeline = writePipeline;
@@ -65,6 +69,8 @@ final class PrepareHandler {
     this.expansionThrottle = expansionThrottle;
     this.largeValueLoader = largeValueLoader;
     this.uncertainOutcomes = uncertainOutcomes;
+    this.entryReader = entryReader;
+    this.keyExpirer = keyExpirer;
     this.preparedTransactions = preparedTransactions;
     this.voteGarbageCollector = voteGarbageCollector;
     this.partialVoteCollector = partialVoteCollector;
@@ -91,7 +97,7 @@ final class PrepareHandler {
   /** Whether a request whose rows have come may still need a vote, and not just an answer. */
   boolean mayNeedVote(PendingRequest pendingRequest) {
     return expected.contains(pendingRequest.attemptId)
-        && (pendingRequest.isRead() || pendingRequest.voteRow.vote().isEmpty());
+        && (pendingRequest.voteRow == null || pendingRequest.voteRow.vote().isEmpty());
   }
 
   /** Takes a request whose rows have come. One answer does for the copies that came meanwhile. */
@@ -163,7 +169,7 @@ final class PrepareHandler {
         challenge.asker().face().equals(PeerShard.SHARD)
             && challenge.slots().isEmpty()
             && !voteGarbageCollector.isForgotten(attemptId)
-            && mayBeThinned(attemptId, List.of());
+            && mayBeCollected(attemptId, List.of());
     if (!mustAppeal) {
       tell(attemptId, challenge.slot(), challenge.slots(), challenge.asker(), context);
     }
@@ -255,6 +261,10 @@ final class PrepareHandler {
 
   /** A part that straddles a split fits no shard, so the one that owns its vote refuses it. */
   private void turnAway(PendingRequest pendingRequest, Context context) {
+    if (pendingRequest.endsAKey) {
+      keyExpirer.drop(pendingRequest);
+      return;
+    }
     context.mark("turned a request away");
     slotOwnership.reroute(
         pendingRequest.slotOutside(slotOwnership.slots()).orElseThrow(), pendingRequest.client);
@@ -276,6 +286,19 @@ final class PrepareHandler {
   }
 
   private void vote(PendingRequest pendingRequest, Context context) {
+    if (pendingRequest.endsAKey) {
+      lockManager.changed(pendingRequest);
+      keyExpirer.end(pendingRequest, context);
+      writePipeline.endOfStep(context);
+      return;
+    }
+    KeyExpirer.Verdict verdict = keyExpirer.judge(pendingRequest, context);
+    if (verdict != KeyExpirer.Verdict.GO_ON) {
+      if (verdict == KeyExpirer.Verdict.GIVE_UP) {
+        refuse(pendingRequest, Vote.Refused.BUSY, context);
+      }
+      return;
+    }
     if (pendingRequest.debit != null && !FundsManager.isDeclined(pendingRequest)) {
       context.mark("reserved funds");
       fundsManager.reserve(pendingRequest);
@@ -318,6 +341,13 @@ final class PrepareHandler {
           pendingRequest.attemptId,
           pendingRequest.voteRow,
           new ShardRow.AbridgedVote(pendingRequest.slots, pendingRequest.idElsewhere));
+    } else if (pendingRequest.spansShards() && CommittedVotes.takes(pendingRequest, vote)) {
+      pendingRequest.embeddedVote =
+          new ShardRow.PreparedYes(((Vote.Yes) vote).results(), pendingRequest.idElsewhere);
+      rowCache.show(
+          pendingRequest.voteRow,
+          new ShardRow.VoteRecord(vote, pendingRequest.slots, pendingRequest.idElsewhere));
+      voteGarbageCollector.voted(pendingRequest.attemptId);
     } else if (pendingRequest.spansShards() && !(vote instanceof Vote.No)) {
       log(
           pendingRequest.attemptId,
@@ -327,14 +357,17 @@ final class PrepareHandler {
       cast(pendingRequest.attemptId, vote);
     }
     if (pendingRequest.spansShards() && !(vote instanceof Vote.No)) {
+      // The reply's position has to cover this row, which may be all that has the vote.
+      int rowNumber = preparedTransactions.log(pendingRequest);
       deferredVoteReplies.add(pendingRequest, voted(pendingRequest, vote), context);
-      preparedTransactions.await(pendingRequest);
+      preparedTransactions.await(pendingRequest, rowNumber);
     } else {
       writePipeline.sendOnceDurable(pendingRequest.client, voted(pendingRequest, vote));
       if (vote instanceof Vote.Yes) {
         // Reads see it from now on, though nothing is sent until it is durable.
         context.note(pendingRequest.attemptId);
-        keyspace.commit(pendingRequest, pendingRequest.subtransaction, keyspace.judge());
+        keyspace.commit(pendingRequest, pendingRequest.subtransaction, keyspace.judge(), context);
+        writePipeline.commitHistory().add(pendingRequest);
         writePipeline.keepReadsBehind();
         lockManager.changed(pendingRequest);
       }
@@ -366,6 +399,9 @@ final class PrepareHandler {
 
   /** Large results leave in their turn, since that is what paces {@link LargeValueLoader}. */
   private void answerRead(PendingRequest read, Vote vote) {
+    if (entryReader.takes(read)) {
+      return;
+    }
     if (rowCache.hasLargeRows()) {
       writePipeline.sendOnceConfirmed(read.client, voted(read, vote));
     } else {
@@ -378,6 +414,10 @@ final class PrepareHandler {
   }
 
   private void refuse(PendingRequest pendingRequest, Vote.Refused refusal, Context context) {
+    if (pendingRequest.endsAKey) {
+      keyExpirer.drop(pendingRequest);
+      return;
+    }
     if (!answeredFromRecord(pendingRequest, context)) {
       context.mark(refusal == Vote.Refused.BUSY ? "refused as busy" : "refused as conflicting");
       if (!pendingRequest.isRead()) {
@@ -404,7 +444,7 @@ final class PrepareHandler {
   /** Answers a prepare that has its vote already, or can never have one. */
   private boolean answeredFromRecord(PendingRequest pendingRequest, Context context) {
     AttemptId attemptId = pendingRequest.attemptId;
-    if (pendingRequest.isRead()
+    if (pendingRequest.voteRow == null
         || (pendingRequest.voteRow.vote().isEmpty() && !voteGarbageCollector.isSealed(attemptId))) {
       return false;
     }
@@ -414,7 +454,7 @@ final class PrepareHandler {
     return true;
   }
 
-  private boolean mayBeThinned(AttemptId attemptId, List<Integer> slots) {
+  private boolean mayBeCollected(AttemptId attemptId, List<Integer> slots) {
     return voteRow(attemptId).vote().isEmpty()
         && partialVoteCollector.mayHaveDeleted(attemptId, slots);
   }
@@ -424,7 +464,7 @@ final class PrepareHandler {
       AttemptId attemptId, int slot, List<Integer> slots, Ref<?> asker, Context context) {
     preparedTransactions.disclose(attemptId, context);
     Optional<Vote> vote =
-        voteGarbageCollector.isForgotten(attemptId) || mayBeThinned(attemptId, slots)
+        voteGarbageCollector.isForgotten(attemptId) || mayBeCollected(attemptId, slots)
             ? Optional.empty()
             : Optional.of(voteRow(attemptId).vote().orElse(Vote.Refused.CONFLICT));
     if (asker.face().equals(PeerShard.SHARD)) {

@@ -11,6 +11,7 @@ import dev.piecewise.store.contracts.shard.PeerShard.VoteKind;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -38,8 +39,8 @@ final class PreparedTransactions {
   /** Each may have a thousand keys, and a list of them has to fit one message. */
   private static final int ORPHANS_LISTED = 8;
 
-  /** After so many questions in vain, the link to a peer's leader may be cut. */
-  private static final int DIRECT_ASKINGS = 3;
+  /** After so many questions in vain, a question is late, and may name the attempt's slots. */
+  private static final int EARLY_ASKINGS = 3;
 
   /**
    * If no {@link BackupCoordinator} tells the decision, each part asks all the others, so the
@@ -53,14 +54,14 @@ final class PreparedTransactions {
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
   private final RowCache rowCache;
+  private final CommittedVotes committedVotes;
   private final Keyspace keyspace;
   private final LockManager lockManager;
   private final DeferredVoteReplies deferredVoteReplies;
   private final ShardAdmission shardAdmission;
   private final ExpansionThrottle expansionThrottle;
-  private final FollowerRelay.Sender relay;
   private final ParticipantSettings.Patience patience;
-  private final boolean appeals;
+
   private final VoteQueryBudget queryBudget;
 
   /** In the order of their votes. */
@@ -72,8 +73,6 @@ final class PreparedTransactions {
    * a backup may have announced the commit.
    */
   private final SequencedSet<AttemptId> throttled = new LinkedHashSet<>();
-
-  private final SeatAllocator seats = new SeatAllocator();
 
   /** Until the next wide attempt may be asked about. */
   private int quietPatrols;
@@ -87,7 +86,7 @@ final class PreparedTransactions {
   private static final class Holder {
     final PendingRequest pendingRequest;
     final VoteEvaluator voter;
-    final int seat;
+    final int rowNumber;
     final boolean votedYes;
 
     /** Whether its vote is on record with values that are worth dropping. */
@@ -108,10 +107,10 @@ final class PreparedTransactions {
     /** Whether another part's vote has been forgotten, so that asking cannot decide it. */
     boolean orphaned;
 
-    Holder(PendingRequest pendingRequest, VoteEvaluator voter, int seat, int patrols) {
+    Holder(PendingRequest pendingRequest, VoteEvaluator voter, int rowNumber, int patrols) {
       this.pendingRequest = pendingRequest;
       this.voter = voter;
-      this.seat = seat;
+      this.rowNumber = rowNumber;
       Vote vote = pendingRequest.voteRow.vote().orElse(Vote.Refused.CONFLICT);
       votedYes = vote instanceof Vote.Yes;
       keepsValues = vote.resultBytes() > ShardRow.OVERHEAD_BYTES && vote.showsValues();
@@ -147,25 +146,24 @@ final class PreparedTransactions {
       WritePipeline writePipeline,
       SlotOwnership slotOwnership,
       RowCache rowCache,
+      CommittedVotes committedVotes,
       Keyspace keyspace,
       LockManager lockManager,
       DeferredVoteReplies deferredVoteReplies,
       ShardAdmission shardAdmission,
       ExpansionThrottle expansionThrottle,
-      FollowerRelay.Sender relay,
       ParticipantSettings participantSettings) {
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
     this.rowCache = rowCache;
+    this.committedVotes = committedVotes;
     this.keyspace = keyspace;
     this.lockManager = lockManager;
     this.deferredVoteReplies = deferredVoteReplies;
     this.shardAdmission = shardAdmission;
     this.expansionThrottle = expansionThrottle;
-    this.relay = relay;
     patience = participantSettings.patience();
     queryBudget = new VoteQueryBudget(patience);
-    appeals = participantSettings.upkeep().isPresent();
   }
 
   Set<AttemptId> undecided() {
@@ -245,26 +243,29 @@ final class PreparedTransactions {
         + 1;
   }
 
-  /** Holds the keys of a request that was just voted on. */
-  void await(PendingRequest pendingRequest) {
-    VoteEvaluator voter = keyspace.judge();
-    int seat = seats.takeLowest();
-    writePipeline.put(
-        RowKeys.undecided(seat),
-        new ShardRow.Prepared(
-            pendingRequest.attemptId,
-            pendingRequest.rank.age(),
-            pendingRequest.slots,
-            pendingRequest.subtransaction,
-            voter));
-    hold(pendingRequest, voter, seat);
+  /** Writes the row of a request that was just voted on, and returns its number. */
+  int log(PendingRequest pendingRequest) {
+    int rowNumber = committedVotes.takeRowNumber();
+    writePipeline.putLast(RowKeys.undecided(rowNumber), rowOf(pendingRequest, keyspace.judge()));
+    return rowNumber;
+  }
+
+  /** Holds the keys of that request. */
+  void await(PendingRequest pendingRequest, int rowNumber) {
+    hold(pendingRequest, keyspace.judge(), rowNumber);
   }
 
   /** Holds an earlier leader's keys again. Its decision has probably gone to that leader. */
   void recover(RowTask.Recovery recovery, Context context) {
     context.mark("recovered an undecided attempt");
-    seats.take(recovery.seat());
-    askInTurn(hold(recovery.request(), recovery.undecided().judge(), recovery.seat()), context);
+    committedVotes.keepRowNumber(recovery.rowNumber());
+    CachedRow voteRow = recovery.request().voteRow;
+    if (voteRow.vote().isEmpty() && recovery.undecided().yes().isPresent()) {
+      recovery.request().embeddedVote = recovery.undecided().yes().get();
+      rowCache.show(voteRow, recovery.undecided().vote().orElseThrow());
+    }
+    askInTurn(
+        hold(recovery.request(), recovery.undecided().judge(), recovery.rowNumber()), context);
   }
 
   /**
@@ -318,19 +319,51 @@ final class PreparedTransactions {
     } else if (holder.gap > 0) {
       queryBudget.cancel(attemptId, holder.pendingRequest.slots);
     }
+    PendingRequest decided = holder.pendingRequest;
     // A deposed leader may have declined what its successor voted for.
-    if (commit && holder.votedYes) {
-      commit(holder, context);
+    boolean applied = commit && holder.votedYes && commit(holder, context);
+    // A vote that the open write casts must keep its place among that write's changes.
+    if (applied
+        && decided.embeddedVote != null
+        && decided.replyWrite != writePipeline.nextWrite()) {
+      committedVotes.add(holder.rowNumber, CommittedYes.of(rowOf(decided, holder.voter)), context);
+    } else {
+      giveVoteARow(decided);
+      if (applied) {
+        writePipeline.commitHistory().add(decided);
+      }
+      committedVotes.deleteRow(holder.rowNumber);
     }
-    writePipeline.delete(RowKeys.undecided(holder.seat));
     writePipeline.endOfStep(context);
-    seats.free(holder.seat);
     deferredVoteReplies.release(holder.pendingRequest, context);
     lockManager.release(holder.pendingRequest);
     shardAdmission.finish(holder.pendingRequest);
     if (attemptId.equals(askedAbout)) {
       endQuiet(context);
     }
+  }
+
+  private static ShardRow.Prepared rowOf(PendingRequest holder, VoteEvaluator voter) {
+    return new ShardRow.Prepared(
+        holder.attemptId,
+        holder.rank.age(),
+        holder.slots,
+        holder.subtransaction,
+        voter,
+        Optional.ofNullable(holder.embeddedVote));
+  }
+
+  private void giveVoteARow(PendingRequest holder) {
+    if (holder.embeddedVote != null) {
+      holder.embeddedVote = null;
+      rowCache.put(holder.voteRow, holder.voteRow.get());
+    }
+  }
+
+  /** Leaves no vote and no history only in a numbered row, which a split's child may not get. */
+  void emptyNumberedRows() {
+    holders.values().forEach(holder -> giveVoteARow(holder.pendingRequest));
+    committedVotes.packAll();
   }
 
   void force(Reconciliation.ForceDecision order, Context context) {
@@ -478,19 +511,21 @@ final class PreparedTransactions {
     watched = nodes;
   }
 
-  /** After a split, the shard on its other side commits the rest of the part. */
-  private void commit(Holder holder, Context context) {
+  /**
+   * After a split, the shard on its other side commits the rest of the part. Returns whether any of
+   * it is here.
+   */
+  private boolean commit(Holder holder, Context context) {
     SlotRange owned = slotOwnership.heldSlots();
     if (holder.pendingRequest.slotOutside(owned).isEmpty()) {
-      keyspace.commit(holder.pendingRequest, holder.pendingRequest.subtransaction, holder.voter);
-    } else {
-      context.mark("committed across a split");
-      holder
-          .pendingRequest
-          .subtransaction
-          .within(owned)
-          .ifPresent(own -> keyspace.commit(holder.pendingRequest, own, holder.voter));
+      keyspace.commit(
+          holder.pendingRequest, holder.pendingRequest.subtransaction, holder.voter, context);
+      return true;
     }
+    context.mark("committed across a split");
+    Optional<Subtransaction> share = holder.pendingRequest.subtransaction.within(owned);
+    share.ifPresent(own -> keyspace.commit(holder.pendingRequest, own, holder.voter, context));
+    return share.isPresent();
   }
 
   private Reconciliation.Orphan describe(Holder holder) {
@@ -504,10 +539,10 @@ final class PreparedTransactions {
             || holder.peerVotes.containsValue(VoteKind.DECLINED));
   }
 
-  private Holder hold(PendingRequest pendingRequest, VoteEvaluator voter, int seat) {
+  private Holder hold(PendingRequest pendingRequest, VoteEvaluator voter, int rowNumber) {
     Require.that(
         pendingRequest.spansShards(), "only an attempt across shards waits for a decision");
-    var holder = new Holder(pendingRequest, voter, seat, patience.beforeResolving());
+    var holder = new Holder(pendingRequest, voter, rowNumber, patience.beforeResolving());
     // A wide attempt waits longer already, and its keys stay locked meanwhile.
     int patrolsAmongMany =
         Math.ceilDiv(slotOwnership.patienceFactor(), 2) * patience.beforeResolving();
@@ -518,14 +553,12 @@ final class PreparedTransactions {
     return holder;
   }
 
-  /** A peer that has long been silent may have thinned its votes. */
+  /** A peer that has long been silent may have collected its votes. */
   private PeerShard.Message question(
       PendingRequest pendingRequest, int slot, boolean late, Ref<PeerShard.Message> asker) {
     var queryVote =
         new PeerShard.QueryVote(pendingRequest.attemptId, slot, pendingRequest.wounded, asker);
-    return late && appeals
-        ? new PeerShard.QueryVoteWithSlots(queryVote, pendingRequest.slots)
-        : queryVote;
+    return late ? new PeerShard.QueryVoteWithSlots(queryVote, pendingRequest.slots) : queryVote;
   }
 
   private void endQuiet(Context context) {
@@ -554,7 +587,7 @@ final class PreparedTransactions {
     boolean leaderOnly = holder.gap == 0 && holder.pendingRequest.wounded;
     holder.gap = Math.clamp(2L * holder.gap, 1, patience.betweenResolves());
     holder.waitFor(holder.gap);
-    holder.askings = Math.min(holder.askings, DIRECT_ASKINGS) + 1;
+    holder.askings = Math.min(holder.askings, EARLY_ASKINGS) + 1;
     if (!shardAdmission.hasRoomToResolve()) {
       return;
     }
@@ -589,14 +622,10 @@ final class PreparedTransactions {
       context.mark("deferred a question to a silent shard");
       return;
     }
-    boolean relayed = holder.askings > DIRECT_ASKINGS;
-    PeerShard.Message resolve =
-        question(pendingRequest, slot, relayed, context.self(PeerShard.SHARD));
+    boolean late = holder.askings > EARLY_ASKINGS;
+    PeerShard.Message resolve = question(pendingRequest, slot, late, context.self(PeerShard.SHARD));
     for (int node : leaderOnly ? peer.nodes().subList(0, 1) : peer.nodes()) {
       writePipeline.sendOnceDurable(PeerShard.at(node, peer.shard()), resolve);
-    }
-    if (relayed) {
-      relay.ask(peer, asker -> question(pendingRequest, slot, true, asker), context);
     }
   }
 }

@@ -9,6 +9,7 @@ import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Reads one page of a scan of {@link KeyRanges}, by a few queries to the table. */
 final class RangeReader {
@@ -41,31 +42,31 @@ final class RangeReader {
             : Stage.FINDING_THE_CURSOR;
   }
 
-  Table.Query nextQuery(long reign) {
+  Table.Query nextQuery(long leadership) {
     long id = ReadPurpose.SCAN.id();
     if (stage == Stage.FINDING_THE_CURSOR) {
       long place = KeyRanges.scanCursorOf(prefix, scan.cursor());
       return new Table.Scan(
-          reign,
+          leadership,
           id,
           RowKeys.dataFrom(place),
           RowKeys.dataFrom(place + 1),
           KeyScans.MOST_KEYS_OF_A_CURSOR);
     }
     if (stage == Stage.READING_THE_KEYS) {
-      return new Table.Read(reign, id, keys.stream().map(RowKeys::data).toList());
+      return new Table.Read(leadership, id, keys.stream().map(RowKeys::data).toList());
     }
     Bytes first = RowKeys.indexEntry(prefix);
     Bytes from = passed == null ? first : RowKeys.after(RowKeys.indexEntry(passed));
-    return new Table.Scan(reign, id, from, RowKeys.beyond(first), pageRows + 1);
+    return new Table.Scan(leadership, id, from, RowKeys.beyond(first), pageRows + 1);
   }
 
-  void found(List<Disk.Row> rows) {
+  void found(List<Disk.Row> rows, Predicate<Disk.Row> isShown) {
     stage =
         switch (stage) {
           case FINDING_THE_CURSOR -> takeCursor(rows);
           case READING_THE_INDEX -> takeEntries(rows);
-          case READING_THE_KEYS -> takeKeys(rows);
+          case READING_THE_KEYS -> takeKeys(rows, isShown);
           case DONE -> throw new UnexpectedInput("a query is answered once");
         };
   }
@@ -102,14 +103,14 @@ final class RangeReader {
   }
 
   /** A page can end only at a key that has a row, from which the next one finds its place. */
-  private Stage takeKeys(List<Disk.Row> rows) {
+  private Stage takeKeys(List<Disk.Row> rows, Predicate<Disk.Row> isShown) {
     passed = keys.getLast();
     keys.clear();
     if (hasMore && rows.isEmpty()) {
       return Stage.READING_THE_INDEX;
     }
     for (Disk.Row row : rows) {
-      if (((ShardRow.Data) row.value()).cell().isPresent()) {
+      if (isShown.test(row)) {
         keys.add(RowKeys.keyIn(row.key()));
       }
     }

@@ -15,7 +15,9 @@ enum ReadPurpose {
   OUTCOMES,
   VOTES,
   BACKUP,
-  INDEX;
+  INDEX,
+  ENTRIES,
+  EXPIRIES;
 
   private static final ReadPurpose[] BY_ID = values();
 

@@ -63,10 +63,18 @@ final class ReconciliationHandler {
       case Reconciliation.FindOutcome find -> search(find, context);
       case Reconciliation.ForceDecision decision -> preparedTransactions.force(decision, context);
       case Reconciliation.MarkGuess guess -> uncertainOutcomes.add(guess);
+      case Reconciliation.Reopen _ -> reopen(context);
       case Reconciliation.MarkUncertain _,
-          Reconciliation.KeepHistory _,
+          Reconciliation.RaiseFence _,
           Reconciliation.RetractVote _ ->
           throw new BrokenPromise("this order is taken before it comes here");
+    }
+  }
+
+  private void reopen(Context context) {
+    if (!keyspace.fence().closed().isEmpty()) {
+      context.mark("reopened its slots");
+      keyspace.setFence(keyspace.fence().reopened());
     }
   }
 
@@ -78,11 +86,15 @@ final class ReconciliationHandler {
 
   private void inspect(Reconciliation.Inspect order, Context context) {
     boolean owner = slotOwnership.ownsAny();
+    boolean needsAnotherRound =
+        !owner
+            || splitSender.isTransferring()
+            || preparedTransactions.possibleOrphans(order.forgottenBelow()) > 0;
     // A forced log goes on without a rollback check.
-    if (owner && !splitSender.isTransferring()) {
+    if (order.round() == 1 || !needsAnotherRound) {
       verifiedRecoveryPoints.invalidateAll();
     } else {
-      // Rounds go on until the split has ended, and may come faster than the answer that ends it.
+      // Rounds may come faster than the answer that would end the split, or decide the attempt.
       verifiedRecoveryPoints.forgetAnswers();
     }
     if (owner) {
@@ -99,7 +111,7 @@ final class ReconciliationHandler {
             slotOwnership.rangeStarts(),
             splitReceiver.epoch(),
             splitSender.isTransferring(),
-            Math.max(voteGarbageCollector.forgottenBelow(), partialVoteCollector.thinnedBelow()),
+            Math.max(voteGarbageCollector.forgottenBelow(), partialVoteCollector.collectedBelow()),
             preparedTransactions.possibleOrphans(order.forgottenBelow()),
             preparedTransactions.oldestOrphans()));
   }

@@ -33,7 +33,7 @@ final class RetentionSweeper {
 
   private static final int FREE_PAGES = 4;
 
-  private final long reign;
+  private final long leadership;
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
   private final RowCache rowCache;
@@ -43,7 +43,6 @@ final class RetentionSweeper {
   private final ParticipantSettings.Retention retention;
   private final int pageRows;
   private final SteppedTimer timer;
-  private final boolean logsProgress;
 
   /** Where a sweep that is due begins. */
   private Bytes sweepStart = RowKeys.EXPIRING_FROM;
@@ -66,7 +65,7 @@ final class RetentionSweeper {
   private boolean timerSet;
 
   RetentionSweeper(
-      long reign,
+      long leadership,
       WritePipeline writePipeline,
       SlotOwnership slotOwnership,
       RowCache rowCache,
@@ -74,7 +73,7 @@ final class RetentionSweeper {
       LockManager lockManager,
       ClockQuorum clocks,
       ParticipantSettings participantSettings) {
-    this.reign = reign;
+    this.leadership = leadership;
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
     this.rowCache = rowCache;
@@ -84,10 +83,10 @@ final class RetentionSweeper {
     retention = participantSettings.retention().orElseThrow();
     pageRows = participantSettings.limits().pageRows();
     Duration generation = retention.time().dividedBy(retention.generations());
+    writePipeline.commitHistory().ageBy(generation);
     timer =
         new SteppedTimer(
-            LeaderTimer.GROW_OLDER, generation, Duration.ZERO, participantSettings.upkeep());
-    logsProgress = participantSettings.upkeep().isPresent();
+            LeaderTimer.GROW_OLDER, generation, Duration.ZERO, participantSettings.upkeep().step());
   }
 
   /** A child reads its table again when the copy ends, and the row that it found may be gone. */
@@ -130,9 +129,7 @@ final class RetentionSweeper {
   }
 
   private void logProgress() {
-    if (!logsProgress) {
-      return;
-    }
+
     Optional<Bytes> sweep = Optional.ofNullable(sweepDue ? sweepStart : sweepFrom);
     Optional<Long> dated =
         datedIds == UNKNOWN || costlyPermanentIds() <= 0
@@ -154,10 +151,7 @@ final class RetentionSweeper {
       sweepDue = false;
       sweepFrom = sweepStart;
       sweepStart = RowKeys.EXPIRING_FROM;
-      // An id commits by its deadline, and is kept for the retention time from then.
-      writePipeline
-          .commitHistory()
-          .forgetDeadlinesBefore(clocks.reachedMillis() - retention.time().toMillis());
+      writePipeline.commitHistory().forgetOld(keyspace.judge(), keyspace.gap());
       chooseSweepEnd();
       askForPage(context);
     }
@@ -198,7 +192,7 @@ final class RetentionSweeper {
   void askForPage(Context context) {
     context.send(
         context.self(Table.REPLICA),
-        new Table.Scan(reign, ReadPurpose.SWEEP.id(), sweepFrom, sweepEnd, pageRows));
+        new Table.Scan(leadership, ReadPurpose.SWEEP.id(), sweepFrom, sweepEnd, pageRows));
   }
 
   /** Picks out the old rows of a page. The page may be stale, so they are looked at once more. */

@@ -13,7 +13,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -21,11 +20,13 @@ import java.util.function.Predicate;
  * while a task uses it or the table has yet to show its last change, and no longer.
  *
  * <p>A large value is one row here and two in the table. It comes as an outline, and is whole from
- * when it is {@link #fill filled} or written until it is {@link #shed}.
+ * when it is {@link #fill filled} or written until it is {@link #shed}. A vote is always one row
+ * here, also if the table has it among the {@link CommittedVotes}.
  */
 final class RowCache {
-  private final long reign;
+  private final long leadership;
   private final WritePipeline writePipeline;
+  private final CommittedVotes committedVotes;
   private final int inlineBytes;
   private final Map<Bytes, CachedRow> rows = new HashMap<>();
   private final Deque<Load> asked = new ArrayDeque<>();
@@ -47,9 +48,14 @@ final class RowCache {
     final List<RowTask> tasks = new ArrayList<>(2);
   }
 
-  RowCache(long reign, WritePipeline writePipeline, int inlineBytes) {
-    this.reign = reign;
+  RowCache(
+      long leadership,
+      WritePipeline writePipeline,
+      CommittedVotes committedVotes,
+      int inlineBytes) {
+    this.leadership = leadership;
     this.writePipeline = writePipeline;
+    this.committedVotes = committedVotes;
     this.inlineBytes = inlineBytes;
   }
 
@@ -135,13 +141,14 @@ final class RowCache {
       keys[index] = open.rows.get(index).key;
     }
     context.send(
-        context.self(Table.REPLICA), new Table.Read(reign, ReadPurpose.LOAD.id(), List.of(keys)));
+        context.self(Table.REPLICA),
+        new Table.Read(leadership, ReadPurpose.LOAD.id(), List.of(keys)));
     asked.add(open);
     open = null;
   }
 
   /** Takes the answer to the oldest read, and returns the tasks that are now ready. */
-  List<RowTask> loaded(List<Disk.Row> found) {
+  List<RowTask> loaded(List<Disk.Row> found, Context context) {
     Load load = asked.removeFirst();
     int next = 0;
     for (CachedRow row : load.rows) {
@@ -149,6 +156,8 @@ final class RowCache {
       if (next < found.size() && found.get(next).key().equals(row.key)) {
         var value = (ShardRow) found.get(next++).value();
         hold(row, value, value instanceof ShardRow.Data(VersionedValue cell) && cell.isOutline());
+      } else if (RowKeys.isVote(row.key)) {
+        hold(row, committedVotes.find(RowKeys.attemptIn(row.key), context), false);
       }
     }
     Require.ofSender(next == found.size(), "rows come in the order of asking");
@@ -160,11 +169,7 @@ final class RowCache {
   void fill(Bytes key, ShardRow.LargeValue largeValue) {
     VersionedValue versionedValue = cellIn(key);
     if (versionedValue.isOutline()) {
-      hold(
-          inUse(key),
-          new ShardRow.Data(
-              new VersionedValue(Optional.of(largeValue.value()), versionedValue.version())),
-          true);
+      hold(inUse(key), new ShardRow.Data(versionedValue.filledWith(largeValue.value())), true);
     }
   }
 
@@ -207,6 +212,11 @@ final class RowCache {
       change(row, value, false);
       writePipeline.put(key, value);
     }
+  }
+
+  /** For a vote that the table has in a numbered row. It is seen here while its attempt uses it. */
+  void show(CachedRow row, ShardRow.VoteRecord vote) {
+    hold(row, vote, false);
   }
 
   void delete(Bytes key) {

@@ -19,25 +19,29 @@ import java.util.stream.Stream;
  * <pre>
  * c cursor key     Body
  * c slot 0 tag key IndexEntry
+ * c slot 0 tag …   Entry         (see EntryRows)
  * d cursor key     Data          (a cursor is the slot, then a hash of the key)
  * e cursor key     Deletion
  * f cursor id      Recorded
  * j sequence       LoggedChanges
  * m name           Key count, Ownership record, CopyProgress, Final chunk, Inheritance and LatestMove: the shard's own
  * s name           Watermarks, Generation, LastLoss, ChangeLogHead, and the progress of upkeep
- * t deadline first CommittedParts (a child inherits those of its slots)
- * u seat           Undecided
+ * t until first    CommittedParts (a child inherits those of its slots)
+ * u                CommittedRows
+ * u number         Prepared
+ * u -number        VotePack
  * v stamp attempt  Cast or Abridged, and with the suffix a, its AbortRecord
  * x row            Changed
  * </pre>
  */
 public final class RowKeys {
-  static final Bytes WATERMARKS = Bytes.of("sw");
-  static final Bytes GENERATION = Bytes.of("sg");
+  public static final Bytes WATERMARKS = Bytes.of("sw");
+  public static final Bytes GENERATION = Bytes.of("sg");
   public static final Bytes LAST_LOSS = Bytes.of("sl");
   static final Bytes AGING = Bytes.of("sa");
   static final Bytes FORGETTING = Bytes.of("sf");
-  static final Bytes THINNED = Bytes.of("st");
+  static final Bytes PARTIAL_GC = Bytes.of("st");
+  static final Bytes EARLIEST_EXPIRY = Bytes.of("se");
   static final Bytes CHANGE_LOG_HEAD = Bytes.of("sj");
   static final Bytes KEY_COUNT = Bytes.of("mc");
   static final Bytes OWNERSHIP = Bytes.of("md");
@@ -51,19 +55,36 @@ public final class RowKeys {
    * to it.
    */
   static final List<Bytes> SUMMARY =
-      List.of(WATERMARKS, GENERATION, KEY_COUNT, OWNERSHIP, FINAL_CHUNK, INHERITANCE, LATEST_MOVE);
-
-  /** What it reads after those, under {@link ParticipantSettings.Upkeep}. */
-  static final List<Bytes> UPKEEP =
-      List.of(AGING, FORGETTING, THINNED, LAST_LOSS, COPY_PROGRESS, CHANGE_LOG_HEAD);
+      List.of(
+          WATERMARKS,
+          GENERATION,
+          KEY_COUNT,
+          OWNERSHIP,
+          FINAL_CHUNK,
+          INHERITANCE,
+          LATEST_MOVE,
+          AGING,
+          FORGETTING,
+          PARTIAL_GC,
+          LAST_LOSS,
+          COPY_PROGRESS,
+          CHANGE_LOG_HEAD,
+          EARLIEST_EXPIRY);
 
   /** The range of rows that may expire with age: deletions, then ids. */
   static final Bytes EXPIRING_FROM = Bytes.of("e");
 
   static final Bytes IDS_FROM = Bytes.of("f");
   static final Bytes EXPIRING_TO = Bytes.of("g");
-  static final Bytes UNDECIDED_FROM = Bytes.of("u");
-  static final Bytes UNDECIDED_TO = Bytes.of("v");
+
+  /** The first of the numbered rows' range, which says what the others mean. */
+  public static final Bytes COMMITTED_ROWS = Bytes.of("u");
+
+  public static final Bytes UNDECIDED_FROM = COMMITTED_ROWS;
+  public static final Bytes UNDECIDED_TO = Bytes.wrap(new byte[] {'u', Byte.MIN_VALUE});
+
+  /** The packs of votes lie between the numbered rows and this. */
+  static final Bytes PACKS_TO = Bytes.of("v");
 
   /** The undecided attempts and the votes. */
   static final Range ATTEMPTS = new Range(Bytes.of("u"), Bytes.of("w"));
@@ -72,6 +93,8 @@ public final class RowKeys {
   static final Range MARKS = new Range(Bytes.of("x"), Bytes.of("y"));
 
   private static final List<Bytes> INDEX_TAGS = List.of(Bytes.of("{0}"), Bytes.of("{1}"));
+  private static final List<Bytes> ENTRY_TAGS = List.of(Bytes.of("{2}"), Bytes.of("{3}"));
+  private static final int SLOT_OF_FIRST_ENTRY_TAG = Slots.of(ENTRY_TAGS.getFirst());
 
   private static final byte BODY = 'c';
   private static final byte DATA = 'd';
@@ -149,7 +172,7 @@ public final class RowKeys {
   }
 
   /** The least row after this one. */
-  static Bytes after(Bytes row) {
+  public static Bytes after(Bytes row) {
     return row.concat(Bytes.of("\0"));
   }
 
@@ -177,6 +200,12 @@ public final class RowKeys {
     int slot = Slots.of(key);
     Bytes tag = INDEX_TAGS.get(Slots.of(INDEX_TAGS.getFirst()) == slot ? 1 : 0);
     return placed(BODY, ScanCursors.startOf(slot), tag.concat(key));
+  }
+
+  /** What all entries of a slot's streams begin with. They lie beside its index entries. */
+  static Bytes streamEntriesIn(int slot) {
+    Bytes tag = ENTRY_TAGS.get(slot == SLOT_OF_FIRST_ENTRY_TAG ? 1 : 0);
+    return placed(BODY, ScanCursors.startOf(slot), tag);
   }
 
   static Bytes indexedBy(Bytes entry) {
@@ -237,19 +266,25 @@ public final class RowKeys {
   }
 
   /**
-   * Undecided attempts reuse a few numbered seats. Under keys of their own they would leave a trail
+   * Undecided attempts reuse a few numbered rows. Under keys of their own they would leave a trail
    * of deleted rows for a new leader's scan to wade through.
    */
-  static Bytes undecided(int seat) {
-    return Bytes.wrap(ByteBuffer.allocate(1 + Integer.BYTES).put(UNDECIDED).putInt(seat).array());
+  public static Bytes undecided(int rowNumber) {
+    return Bytes.wrap(
+        ByteBuffer.allocate(1 + Integer.BYTES).put(UNDECIDED).putInt(rowNumber).array());
   }
 
   public static boolean isUndecided(Bytes row) {
-    return row.at(0) == UNDECIDED;
+    return row.compareTo(COMMITTED_ROWS) > 0 && row.compareTo(UNDECIDED_TO) < 0;
   }
 
-  public static int seatIn(Bytes row) {
-    return ByteBuffer.wrap(row.unwrap()).getInt(1);
+  /** Packs reuse their rows too. */
+  static Bytes votePack(int rowNumber) {
+    return undecided(Integer.MIN_VALUE | rowNumber);
+  }
+
+  public static int rowNumberIn(Bytes row) {
+    return ByteBuffer.wrap(row.unwrap()).getInt(1) & Integer.MAX_VALUE;
   }
 
   static Bytes abortRecord(AttemptId attemptId) {
@@ -262,20 +297,24 @@ public final class RowKeys {
   }
 
   /** An attempt commits once on a shard, so a row's first one tells it from the others. */
-  static Bytes history(long deadlineMillis, AttemptId first) {
+  static Bytes history(long lastGeneration, AttemptId first) {
     Bytes vote = vote(first);
-    return historyFrom(deadlineMillis).concat(vote.slice(1, vote.length()));
+    return historyFrom(lastGeneration).concat(vote.slice(1, vote.length()));
   }
 
-  /** Just before the rows of the history with this deadline. */
-  static Bytes historyFrom(long deadlineMillis) {
+  /** Just before the rows of the history that are needed until this generation. */
+  static Bytes historyFrom(long lastGeneration) {
     return Bytes.wrap(
-        ByteBuffer.allocate(1 + Long.BYTES).put(HISTORY).putLong(deadlineMillis).array());
+        ByteBuffer.allocate(1 + Long.BYTES).put(HISTORY).putLong(lastGeneration).array());
   }
 
   public static AttemptId attemptIn(Bytes voteRow) {
     return new AttemptId(
         voteRow.longAt(1), voteRow.longAt(1 + Long.BYTES), voteRow.longAt(1 + 2 * Long.BYTES));
+  }
+
+  static boolean isVote(Bytes row) {
+    return row.at(0) == VOTE;
   }
 
   public static boolean isId(Bytes row) {

@@ -78,6 +78,7 @@ final class RowLock {
           case READ -> true;
           // Versions would depend on the order in which adds of different generations commit.
           case ADD -> generation == currentGeneration && keepsEveryFloor(need);
+          case APPEND -> generation == currentGeneration;
           case WRITE -> false;
         };
   }

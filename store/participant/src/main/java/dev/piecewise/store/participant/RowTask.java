@@ -12,6 +12,7 @@ sealed interface RowTask
         RowTask.Challenge,
         RowTask.Recovery,
         RowTask.Expiry,
+        RowTask.Overdue,
         RowTask.Marking,
         RowTask.Retraction {
   List<Bytes> rows();
@@ -43,7 +44,7 @@ sealed interface RowTask
   }
 
   /** An attempt that an earlier leader left undecided takes its locks again. */
-  record Recovery(PendingRequest request, ShardRow.Prepared undecided, int seat)
+  record Recovery(PendingRequest request, ShardRow.Prepared undecided, int rowNumber)
       implements RowTask {
     @Override
     public List<Bytes> rows() {
@@ -58,6 +59,14 @@ sealed interface RowTask
 
   /** The sweep found these ids and deleted keys old enough to forget, or to count. */
   record Expiry(List<Bytes> rows) implements RowTask {}
+
+  /** This key may have to end: see {@link KeyExpirer}. */
+  record Overdue(Bytes key) implements RowTask {
+    @Override
+    public List<Bytes> rows() {
+      return List.of(RowKeys.data(key));
+    }
+  }
 
   /** An operator has listed these ids as uncertain. */
   record Marking(List<Bytes> rows) implements RowTask {}

@@ -43,6 +43,8 @@ final class ShardLeader {
   private final PartialVoteCollector partialVoteCollector;
   private final PrepareHandler prepareHandler;
   private final KeyScans keyScans;
+  private final EntryReader entryReader;
+  private final KeyExpirer keyExpirer;
   private final KeyIndex keyIndex;
   private final BackupHandler backupHandler;
   private final SplitSender splitSender;
@@ -69,59 +71,79 @@ final class ShardLeader {
       int shard,
       Optional<SlotRange> foundedWith,
       ShardMap map,
-      Table.BecameLeader leadership,
+      Table.BecameLeader elected,
       String fetcher,
       ListedIds listedIds,
       ParticipantSettings participantSettings) {
     this.shard = shard;
-    long reign = leadership.reign();
-    long forcedAt = leadership.start().forcedAt();
+    long leadership = elected.leadership();
+    long forcedAt = elected.start().forcedAt();
     writePipeline =
-        new WritePipeline(reign, leadership.start(), participantSettings.limits().batchBytes());
+        new WritePipeline(leadership, elected.start(), participantSettings.limits().batchBytes());
     slotOwnership = new SlotOwnership(foundedWith, map, writePipeline);
-    rowCache = new RowCache(reign, writePipeline, participantSettings.limits().inlineBytes());
+    var committedVotes =
+        new CommittedVotes(writePipeline, participantSettings.upkeep().votesInPack());
+    rowCache =
+        new RowCache(
+            leadership, writePipeline, committedVotes, participantSettings.limits().inlineBytes());
     splitCheckpoint = new SplitCheckpoint(writePipeline, participantSettings.copying());
-    keyspace =
-        new Keyspace(
-            rowCache, writePipeline, splitCheckpoint, participantSettings.generationsKept());
+    keyspace = new Keyspace(rowCache, writePipeline, splitCheckpoint, participantSettings);
     lockManager = new LockManager(rowCache, participantSettings);
     verifiedRecoveryPoints =
         new VerifiedRecoveryPoints(
-            shard, reign, writePipeline, slotOwnership, fetcher, participantSettings);
+            shard, leadership, writePipeline, slotOwnership, fetcher, participantSettings);
     deferredVoteReplies =
         new DeferredVoteReplies(writePipeline, lockManager, verifiedRecoveryPoints);
     shardAdmission = new ShardAdmission(rowCache, writePipeline, participantSettings.limits());
     expansionThrottle = new ExpansionThrottle(writePipeline);
     largeValueLoader =
-        new LargeValueLoader(reign, rowCache, writePipeline, lockManager, participantSettings);
-    var relay = new FollowerRelay.Sender(shard, slotOwnership, writePipeline);
+        new LargeValueLoader(leadership, rowCache, writePipeline, lockManager, participantSettings);
     int pageRows = participantSettings.limits().pageRows();
     preparedTransactions =
         new PreparedTransactions(
             writePipeline,
             slotOwnership,
             rowCache,
+            committedVotes,
             keyspace,
             lockManager,
             deferredVoteReplies,
             shardAdmission,
             expansionThrottle,
-            relay,
             participantSettings);
     partialVoteCollector =
         new PartialVoteCollector(
-            reign, writePipeline, slotOwnership, relay, preparedTransactions, participantSettings);
+            leadership,
+            writePipeline,
+            slotOwnership,
+            preparedTransactions,
+            committedVotes,
+            participantSettings);
     voteGarbageCollector =
         new VoteGarbageCollector(
             writePipeline,
             slotOwnership,
-            relay,
             preparedTransactions,
             partialVoteCollector,
+            committedVotes,
             participantSettings);
     uncertainOutcomes =
         new UncertainOutcomes(
             writePipeline, slotOwnership, rowCache, keyspace, listedIds, pageRows);
+    entryReader =
+        new EntryReader(leadership, writePipeline, slotOwnership, shardAdmission, pageRows);
+    clocks = new ClockQuorum(slotOwnership, participantSettings.limits().waitersPerKey());
+    var expiryClock = new ExpiryClock(clocks);
+    keyExpirer =
+        new KeyExpirer(
+            leadership,
+            writePipeline,
+            slotOwnership,
+            rowCache,
+            keyspace,
+            shardAdmission,
+            expiryClock,
+            pageRows);
     prepareHandler =
         new PrepareHandler(
             writePipeline,
@@ -137,16 +159,25 @@ final class ShardLeader {
             voteGarbageCollector,
             partialVoteCollector,
             uncertainOutcomes,
+            entryReader,
+            keyExpirer,
             participantSettings);
     keyScans =
-        new KeyScans(reign, writePipeline, slotOwnership, keyspace, preparedTransactions, pageRows);
-    keyIndex = new KeyIndex(reign, writePipeline, slotOwnership, keyspace, pageRows);
+        new KeyScans(
+            leadership,
+            writePipeline,
+            slotOwnership,
+            keyspace,
+            preparedTransactions,
+            expiryClock,
+            pageRows);
+    keyIndex = new KeyIndex(leadership, writePipeline, slotOwnership, keyspace, pageRows);
     backupHandler =
-        new BackupHandler(reign, writePipeline, slotOwnership, keyspace, preparedTransactions);
+        new BackupHandler(leadership, writePipeline, slotOwnership, keyspace, preparedTransactions);
     splitSender =
         new SplitSender(
             shard,
-            reign,
+            leadership,
             writePipeline,
             slotOwnership,
             splitCheckpoint,
@@ -157,15 +188,14 @@ final class ShardLeader {
             partialVoteCollector,
             participantSettings);
     splitReceiver = new SplitReceiver(writePipeline, slotOwnership, shardAdmission);
-    moveHandler = new MoveHandler(shard, reign, writePipeline);
-    clocks = new ClockQuorum(slotOwnership, participantSettings.limits().waitersPerKey());
+    moveHandler = new MoveHandler(shard, leadership, writePipeline);
     aging =
         participantSettings
             .retention()
             .map(
                 _ ->
                     new RetentionSweeper(
-                        reign,
+                        leadership,
                         writePipeline,
                         slotOwnership,
                         rowCache,
@@ -173,21 +203,25 @@ final class ShardLeader {
                         lockManager,
                         clocks,
                         participantSettings));
-    splitChildRecovery = new SplitChildRecovery(reign, writePipeline, slotOwnership, pageRows);
-    outcomeSearch = new OutcomeSearch(reign, writePipeline, slotOwnership, pageRows);
+    splitChildRecovery =
+        new SplitChildRecovery(
+            leadership, writePipeline, slotOwnership, keyspace, participantSettings);
+    outcomeSearch = new OutcomeSearch(leadership, writePipeline, slotOwnership, pageRows);
     commitStallDetector = new CommitStallDetector(writePipeline, participantSettings.patience());
     recovery =
         new LeaderRecovery(
-            reign,
+            leadership,
             writePipeline,
             slotOwnership,
             splitCheckpoint,
             keyspace,
             shardAdmission,
             forcedAt,
+            voteGarbageCollector,
+            committedVotes,
+            participantSettings.horizonMillis(),
             splitReceiver,
-            splitChildRecovery,
-            participantSettings.upkeep().isPresent());
+            splitChildRecovery);
     reconciliationHandler =
         new ReconciliationHandler(
             shard,
@@ -206,13 +240,6 @@ final class ShardLeader {
             uncertainOutcomes);
     clockSkewHints = new ClockSkewHints(lockManager);
     patrolPeriod = participantSettings.patience().patrol();
-    if (participantSettings.keepsHistory()) {
-      keepHistory();
-    }
-  }
-
-  void keepHistory() {
-    writePipeline.commitHistory().turnOn();
   }
 
   void begin(Context context) {
@@ -456,6 +483,13 @@ final class ShardLeader {
     }
   }
 
+  void raiseFences(Context context) {
+    uncertainOutcomes.expectFences();
+    if (isServing()) {
+      moveOn(context);
+    }
+  }
+
   boolean isMarking() {
     return isServing() && !uncertainOutcomes.isIdle();
   }
@@ -469,6 +503,7 @@ final class ShardLeader {
 
   void take(ClockPoll.Reading reading, Context context) {
     clocks.heard(reading);
+    keyExpirer.heardClocks(context);
     aging.ifPresent(it -> it.sweepIfDue(context));
     expireDeadlines(context);
     moveOn(context);
@@ -483,6 +518,7 @@ final class ShardLeader {
     commitStallDetector.end();
     deferredVoteReplies.written(number, context);
     rowCache.written(number);
+    entryReader.written(number);
     splitSender.written(number, changes);
     uncertainOutcomes.written(number, context);
     moveHandler.written(number, context);
@@ -501,13 +537,15 @@ final class ShardLeader {
       case SUMMARY -> recoverSummary(rows, context);
       case UNDECIDED -> recovery.recoverUndecided(rows, context).forEach(it -> start(it, context));
       case LOAD -> {
-        for (RowTask rowTask : rowCache.loaded(rows)) {
+        for (RowTask rowTask : rowCache.loaded(rows, context)) {
           runOrFetch(rowTask, context);
         }
       }
       case BODIES ->
           largeValueLoader.fetched(rows, context).forEach(rowTask -> run(rowTask, context));
       case SCAN -> keyScans.scanned(rows, context);
+      case ENTRIES -> entryReader.found(rows, context).ifPresent(it -> reconsider(it, context));
+      case EXPIRIES -> keyExpirer.scanned(rows, context);
       case INDEX -> keyIndex.scanned(rows, context);
       case SWEEP -> start(aging.orElseThrow().sift(rows, context), context);
       case VOTES ->
@@ -532,7 +570,8 @@ final class ShardLeader {
       case GROW_OLDER -> growOlder(context);
       case SWEEP -> aging.orElseThrow().askForPage(context);
       case COPY_PAGE -> splitSender.askForPage(context);
-      case RESEND_PARCEL -> splitSender.overdue(context);
+      case RESEND_CHUNK -> splitSender.overdue(context);
+      case END_KEYS -> keyExpirer.tick(context);
       case CHANGE_LOG_LEASE -> writePipeline.changeLog().tick(context);
     }
     moveOn(context);
@@ -620,6 +659,27 @@ final class ShardLeader {
     }
   }
 
+  private void endKeys(Context context) {
+    while (keyExpirer.hasWork()) {
+      RowTask task = keyExpirer.nextTask();
+      if (task instanceof PendingRequest end) {
+        prepareHandler.expect(end);
+      }
+      if (task != null) {
+        start(task, context);
+      } else {
+        PendingRequest released = keyExpirer.nextReleased();
+        prepareHandler.expect(released);
+        runOrFetch(released, context);
+      }
+    }
+  }
+
+  private void reconsider(PendingRequest read, Context context) {
+    prepareHandler.expect(read);
+    prepareHandler.consider(read, context);
+  }
+
   private void runOrFetch(RowTask rowTask, Context context) {
     boolean onlyAnswered =
         rowTask instanceof PendingRequest pendingRequest
@@ -637,6 +697,7 @@ final class ShardLeader {
         aging.orElseThrow().expire(expiry, context);
         writePipeline.keepReadsBehind();
       }
+      case RowTask.Overdue overdue -> keyExpirer.plan(overdue, context);
       case RowTask.Marking marking -> uncertainOutcomes.mark(marking, context);
       case RowTask.Retraction retraction -> prepareHandler.retract(retraction, context);
       case RowTask.Recovery attempt -> {
@@ -663,6 +724,7 @@ final class ShardLeader {
         case ShardRow.VoteGcProgress progress -> voteGarbageCollector.recover(progress);
         case ShardRow.PartialGcProgress partialGcProgress ->
             partialVoteCollector.recover(partialGcProgress);
+        case ShardRow.EarliestExpiry earliest -> keyspace.expiries().recover(earliest);
         case ShardRow.LastLoss loss -> keyspace.recover(loss);
         case ShardRow.KeyCount keyCount -> keyspace.recover(keyCount);
         case ShardRow.OwnershipRecord ownershipRecord -> slotOwnership.recover(ownershipRecord);
@@ -723,7 +785,9 @@ final class ShardLeader {
     if (lockManager.hasVacancy()) {
       prepareHandler.advance(context);
     }
+    endKeys(context);
     keyScans.advance(context);
+    entryReader.advance(context);
     if (largeValueLoader.hasQueue()) {
       largeValueLoader.advance(prepareHandler::mayNeedVote, context);
     }
@@ -732,12 +796,14 @@ final class ShardLeader {
     // Nothing may be forgotten before all that is undecided is known.
     if (isServing()) {
       backupHandler.advance(context);
+      keyExpirer.keepTime(context);
       keyIndex.buildIfMissing(context);
       voteGarbageCollector.keepTime(context);
       if (aging.isPresent()) {
         aging.get().keepTime(context);
       }
       if (!uncertainOutcomes.isIdle()) {
+        uncertainOutcomes.raiseFences();
         uncertainOutcomes.nextPage().ifPresent(marking -> start(marking, context));
       }
     }

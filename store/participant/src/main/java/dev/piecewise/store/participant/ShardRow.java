@@ -5,8 +5,11 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.backup.ChangeBatch;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.OpResult;
+import dev.piecewise.store.contracts.ops.StreamEntry;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.IdFence;
 import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.shard.SlotWatermarks;
@@ -17,6 +20,7 @@ import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.SizeEstimates;
 import dev.piecewise.store.contracts.table.Table;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -30,6 +34,15 @@ public sealed interface ShardRow extends Table.Sized {
     return OVERHEAD_BYTES;
   }
 
+  /** The records of the {@link CommitHistory} in a row, or in a {@link CommittedYes}. */
+  static List<CommittedPart> historyIn(Object row) {
+    return switch (row) {
+      case CommittedParts(var parts) -> parts;
+      case CommittedYes committed -> committed.history().stream().toList();
+      case null, default -> List.of();
+    };
+  }
+
   /**
    * A key's value and version. A deleted key keeps its version for a while, for watches. Of a large
    * value this is only the outline, so that a leader learns what it weighs before it loads it.
@@ -37,7 +50,8 @@ public sealed interface ShardRow extends Table.Sized {
   record Data(VersionedValue cell) implements ShardRow {
     @Override
     public int approximateBytes() {
-      return OVERHEAD_BYTES + cell.value().orElse(Bytes.EMPTY).length();
+      int expiryBytes = cell.expiry().isPresent() ? cell.expiry().get().bytes() : 0;
+      return OVERHEAD_BYTES + cell.value().orElse(Bytes.EMPTY).length() + expiryBytes;
     }
   }
 
@@ -52,6 +66,20 @@ public sealed interface ShardRow extends Table.Sized {
   /** A key's place in the {@link KeyIndex}. */
   record IndexEntry() implements ShardRow {}
 
+  /** An entry of a stream. It is written with the {@link Data} that counts it, and only then. */
+  record Entry(StreamEntry entry) implements ShardRow {
+    @Override
+    public int approximateBytes() {
+      return entry.approximateBytes();
+    }
+  }
+
+  /** A key's place in the {@link ExpiryIndex}. */
+  record Due() implements ShardRow {}
+
+  /** No key of the {@link ExpiryIndex} is due sooner. Without this row the index is empty. */
+  record EarliestExpiry(long atMillis) implements ShardRow {}
+
   /** Leads the sweep to a deleted key, so that it need not read all the data. */
   record Tombstone(long generation) implements ShardRow {}
 
@@ -62,16 +90,28 @@ public sealed interface ShardRow extends Table.Sized {
    * @param slots those of all that attempt's parts, as in a {@link VoteRecord}
    * @param permanent whether it is in the {@link KeyCount}, as every undated id's is. The first
    *     release did not count them, so the {@link RetentionSweeper} adds those that it wrote
+   * @param hasHistory whether every part of its transaction is sure to be in a {@link
+   *     CommitHistory}. It is not if it is from a {@link HistoryGap}
    */
   record OutcomeRecord(
       RecordedOutcome outcome,
       long generation,
       Optional<AttemptId> attempt,
       List<Integer> slots,
-      boolean permanent)
+      boolean permanent,
+      boolean hasHistory)
       implements ShardRow {
     OutcomeRecord asPermanent() {
-      return new OutcomeRecord(outcome, generation, attempt, slots, true);
+      return new OutcomeRecord(outcome, generation, attempt, slots, true, hasHistory);
+    }
+
+    OutcomeRecord asUncertain() {
+      return new OutcomeRecord(
+          RecordedOutcome.uncertain(), generation, attempt, slots, permanent, hasHistory);
+    }
+
+    boolean isCoveredBy(IdFence fence) {
+      return fence.covers(outcome, hasHistory);
     }
 
     boolean isFrom(AttemptId other) {
@@ -102,12 +142,12 @@ public sealed interface ShardRow extends Table.Sized {
   /**
    * One shard's part of a committed transaction with an id.
    *
-   * @param slots all of this part's. The id's {@link OutcomeRecord} names the other parts. Empty if
-   *     they are unknown, as in a {@link RestoredHistory}
+   * @param slots all of this part's. The id's {@link OutcomeRecord} names the other parts. Empty in
+   *     the records that 0.2.0 made up for restored ids, which nothing reads
    */
   record CommittedPart(AttemptId attempt, Bytes id, List<Integer> slots) {
     boolean mayTouch(SlotRange range) {
-      return slots.isEmpty() || slots.stream().anyMatch(range::contains);
+      return slots.stream().anyMatch(range::contains);
     }
   }
 
@@ -155,21 +195,62 @@ public sealed interface ShardRow extends Table.Sized {
   }
 
   /**
-   * An attempt that holds keys here until it is decided. A new leader rebuilds its locks from
-   * these.
+   * An attempt that holds keys here until it is decided, unless the {@link CommittedRows} say that
+   * it is. A new leader rebuilds its locks from these.
    *
    * @param judge the one that voted
+   * @param yes its vote, unless that has had a row of its own from the start. If it gets one later,
+   *     that counts
    */
   record Prepared(
       AttemptId attempt,
       TransactionAge age,
       List<Integer> slots,
       Subtransaction part,
-      VoteEvaluator judge)
+      VoteEvaluator judge,
+      Optional<PreparedYes> yes)
       implements ShardRow {
+    Optional<VoteRecord> vote() {
+      return yes.map(it -> new VoteRecord(new Vote.Yes(it.results()), slots, it.id()));
+    }
+
     @Override
     public int approximateBytes() {
       return bytesOf(part) - OVERHEAD_BYTES + overheadWith(slots);
+    }
+  }
+
+  /** A vote that a {@link VotePack} can hold. The id is as in a {@link VoteRecord}. */
+  record PreparedYes(List<OpResult> results, Optional<Bytes> id) {}
+
+  /**
+   * The numbers of the {@link Prepared} rows whose attempts have committed, a bit for each. Such a
+   * row holds no keys: it is a {@link CommittedYes}.
+   */
+  record CommittedRows(Bytes bits) implements ShardRow {
+    public boolean contains(int rowNumber) {
+      return rowNumber / Byte.SIZE < bits.length()
+          && (bits.at(rowNumber / Byte.SIZE) >> (rowNumber % Byte.SIZE) & 1) == 1;
+    }
+
+    public BitSet numbers() {
+      return BitSet.valueOf(bits.unwrap());
+    }
+  }
+
+  /**
+   * The votes on some committed attempts. They are bytes, since a leader keeps its packs in memory
+   * until they are forgotten, and as objects they would lengthen every pause of the collector.
+   */
+  record VotePack(long leastStamp, long greatestStamp, int count, Bytes bytes) implements ShardRow {
+    /** Without what they had for the history. */
+    public List<CommittedYes> votes() {
+      return VotePackFormat.unpack(this);
+    }
+
+    @Override
+    public int approximateBytes() {
+      return OVERHEAD_BYTES + bytes.length();
     }
   }
 
@@ -179,11 +260,48 @@ public sealed interface ShardRow extends Table.Sized {
    * @param forgottenBelow votes below this are deleted
    * @param sealedBelow no vote below this is cast any more
    * @param votedBelow above every vote
+   * @param historyBegun false in a table from before version 3, until a leader has noted its {@link
+   *     HistoryGap}. So a table in which it is true has all that the shard committed in that gap
    */
-  record Watermarks(long forgottenBelow, long sealedBelow, long votedBelow) implements ShardRow {}
+  record Watermarks(long forgottenBelow, long sealedBelow, long votedBelow, boolean historyBegun)
+      implements ShardRow {
+    public Watermarks(long forgottenBelow, long sealedBelow, long votedBelow) {
+      this(forgottenBelow, sealedBelow, votedBelow, true);
+    }
+  }
 
-  /** See {@link VoteEvaluator}. */
-  record Generation(long number, long expiredBelowMillis) implements ShardRow {}
+  /**
+   * What the shard may not know of ids. For the first two, see {@link VoteEvaluator}.
+   *
+   * @param fencesRaised the names of the orders that the fence has taken in
+   * @param historyBegun as in {@link Watermarks}, which a table that 0.1.0 has restored may lack
+   */
+  record Generation(
+      long number,
+      long expiredBelowMillis,
+      Optional<HistoryGap> gap,
+      Optional<IdFence> fence,
+      List<Long> fencesRaised,
+      boolean historyBegun)
+      implements ShardRow {
+    public Generation {
+      fencesRaised = List.copyOf(fencesRaised);
+    }
+
+    public Generation(long number, long expiredBelowMillis) {
+      this(number, expiredBelowMillis, Optional.empty(), Optional.empty(), List.of(), true);
+    }
+  }
+
+  /**
+   * The table has transactions from before its {@link CommitHistory} began: restored ones, or those
+   * from before version 3.
+   *
+   * @param stampsBelow their attempts are stamped below this, also those that were still in doubt
+   * @param deadlinesBelowMillis their dated ids have earlier deadlines
+   * @param generation the one in which the history began
+   */
+  record HistoryGap(long stampsBelow, long deadlinesBelowMillis, long generation) {}
 
   /**
    * See {@link VersionMask}.

@@ -5,6 +5,8 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.IdFence;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.table.Table;
@@ -18,12 +20,17 @@ import java.util.List;
  * undecided attempts may not fit its rows, and a large value may lack its body. So the attempts and
  * those values are deleted, and the other keys are kept and counted. A table that is {@linkplain
  * Table.Torn torn} is mended in the same way.
+ *
+ * <p>Any transaction may be there in part, with or without its id. So each commit on record is
+ * marked as uncertain, and the slots are closed by an {@link IdFence}.
  */
 final class SplitChildRecovery {
-  private final long reign;
+  private final long leadership;
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
+  private final Keyspace keyspace;
   private final int pageRows;
+  private final long horizonMillis;
 
   /** Null unless the slots' rows are being counted. */
   private SlotRange slots;
@@ -33,6 +40,8 @@ final class SplitChildRecovery {
 
   private ShardRow.KeyCount count = ShardRow.KeyCount.ZERO;
 
+  private boolean hasRows;
+
   /** Whether the keys have been counted, so that the ids are next. */
   private boolean atIds;
 
@@ -40,11 +49,17 @@ final class SplitChildRecovery {
   private Disk.Row outline;
 
   SplitChildRecovery(
-      long reign, WritePipeline writePipeline, SlotOwnership slotOwnership, int pageRows) {
-    this.reign = reign;
+      long leadership,
+      WritePipeline writePipeline,
+      SlotOwnership slotOwnership,
+      Keyspace keyspace,
+      ParticipantSettings participantSettings) {
+    this.leadership = leadership;
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
-    this.pageRows = pageRows;
+    this.keyspace = keyspace;
+    pageRows = participantSettings.limits().pageRows();
+    horizonMillis = participantSettings.horizonMillis();
   }
 
   boolean isUnderWay() {
@@ -57,7 +72,14 @@ final class SplitChildRecovery {
     }
   }
 
-  void mend(Context context) {
+  /** Takes the table's numbered rows. The votes stay, so that no other shard decides otherwise. */
+  void mend(List<Disk.Row> numbered, Context context) {
+    for (Disk.Row row : numbered) {
+      if (row.value() instanceof ShardRow.Prepared held) {
+        held.vote().ifPresent(vote -> writePipeline.put(RowKeys.vote(held.attempt()), vote));
+        writePipeline.delete(row.key());
+      }
+    }
     mending = true;
     count(slotOwnership.heldSlots(), context);
   }
@@ -83,14 +105,20 @@ final class SplitChildRecovery {
       finish(context);
       return true;
     }
+    hasRows = true;
     for (Disk.Row row : rows) {
+      if (row.value() instanceof ShardRow.OutcomeRecord id
+          && id.outcome().declinedAt() == RecordedOutcome.COMMITTED) {
+        writePipeline.put(row.key(), id.asUncertain());
+      }
       if (!atIds) {
         KeyIndex.update(row.key(), cellOf(row).isPresent(), writePipeline);
+        keyspace.expiries().mend(row);
       }
       if (!atIds && cellOf(row).isOutline()) {
         outline = row;
         List<Bytes> body = List.of(RowKeys.bodyOf(row.key()));
-        ask(new Table.Read(reign, ReadPurpose.ADOPTION.id(), body), context);
+        ask(new Table.Read(leadership, ReadPurpose.ADOPTION.id(), body), context);
         return false;
       }
       count = count.plus(row);
@@ -114,12 +142,15 @@ final class SplitChildRecovery {
 
   private void finish(Context context) {
     if (mending) {
-      // The votes stay, so that no other shard decides an attempt differently.
       context.mark("mended a torn table");
-      writePipeline.deleteRange(RowKeys.UNDECIDED_FROM, RowKeys.UNDECIDED_TO);
       writePipeline.delete(Table.TORN);
     } else {
       takeSlots(context);
+    }
+    if (hasRows) {
+      context.mark("closed its slots");
+      var closed = new IdFence.Closed(slots, context.clockMillis() + horizonMillis);
+      keyspace.setFence(keyspace.fence().and(IdFence.closing(List.of(closed))));
     }
     writePipeline.put(RowKeys.KEY_COUNT, count);
     writePipeline.flush(context);
@@ -127,7 +158,7 @@ final class SplitChildRecovery {
   }
 
   private void takeSlots(Context context) {
-    Require.that(!slotOwnership.ownsAny(), "no parcel is taken during an adoption");
+    Require.that(!slotOwnership.ownsAny(), "no chunk is taken during an adoption");
     context.mark("adopted slots");
     for (SlotRange others : SlotRange.ALL.without(slots)) {
       RowKeys.ownedWith(others).forEach(rows -> writePipeline.deleteRange(rows.from(), rows.to()));
@@ -141,7 +172,7 @@ final class SplitChildRecovery {
         atIds
             ? RowKeys.idsIn(slots.last()).to()
             : RowKeys.dataFrom(ScanCursors.startOf(slots.last() + 1));
-    ask(new Table.Scan(reign, ReadPurpose.ADOPTION.id(), row, end, pageRows), context);
+    ask(new Table.Scan(leadership, ReadPurpose.ADOPTION.id(), row, end, pageRows), context);
   }
 
   /** The table shows only committed writes, so it is asked once they all are. */

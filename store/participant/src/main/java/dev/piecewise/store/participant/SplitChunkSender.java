@@ -20,7 +20,7 @@ final class SplitChunkSender {
   private SplitTransfer.ChunkId chunkId;
 
   /** Null once its receipt has come. */
-  private SplitTransfer.Message parcel;
+  private SplitTransfer.Message chunk;
 
   SplitChunkSender(
       ShardMap.Owner child,
@@ -43,7 +43,7 @@ final class SplitChunkSender {
   }
 
   boolean isIdle() {
-    return parcel == null;
+    return chunk == null;
   }
 
   /** Whether the child has let a chunk go overdue, and has not answered since. */
@@ -59,7 +59,7 @@ final class SplitChunkSender {
 
   void send(List<Disk.Change> changes, boolean last, Context context) {
     List<LogDependency> dependencies = last ? writePipeline.positionAndDependencies() : List.of();
-    parcel =
+    chunk =
         new SplitTransfer.SplitChunk(
             chunkId, changes, last, context.self(SplitTransfer.PEER), dependencies);
     post(context);
@@ -69,15 +69,15 @@ final class SplitChunkSender {
     var first =
         new SplitTransfer.SplitChunk(
             chunkId, drops, false, context.self(SplitTransfer.PEER), List.of());
-    parcel = new SplitTransfer.Resume(first, after);
+    chunk = new SplitTransfer.Resume(first, after);
     post(context);
   }
 
   void resend(Context context) {
     leader = Shard.NO_LEADER;
     // A table that is stalled would only pile the copies up.
-    if (writePipeline.isHolding(parcel)) {
-      context.setTimer(LeaderTimer.RESEND_PARCEL, patience);
+    if (writePipeline.isHolding(chunk)) {
+      context.setTimer(LeaderTimer.RESEND_CHUNK, patience);
     } else {
       post(context);
     }
@@ -95,8 +95,8 @@ final class SplitChunkSender {
 
   /** Stops waiting for the receipt of the chunk that is on its way. */
   void abandon(Context context) {
-    parcel = null;
-    context.cancel(LeaderTimer.RESEND_PARCEL);
+    chunk = null;
+    context.cancel(LeaderTimer.RESEND_CHUNK);
   }
 
   /** Returns whether this is the receipt that was awaited. */
@@ -104,17 +104,17 @@ final class SplitChunkSender {
     if (isIdle() || !chunkAck.label().equals(chunkId)) {
       return false;
     }
-    parcel = null;
+    chunk = null;
     chunkId = chunkId.next();
     leader = chunkAck.node();
-    context.cancel(LeaderTimer.RESEND_PARCEL);
+    context.cancel(LeaderTimer.RESEND_CHUNK);
     return true;
   }
 
   private void post(Context context) {
     for (int node : hasLostTouch() ? child.nodes() : List.of(leader)) {
-      writePipeline.sendOnceDurable(SplitTransfer.at(node, child.shard()), parcel);
+      writePipeline.sendOnceDurable(SplitTransfer.at(node, child.shard()), chunk);
     }
-    context.setTimer(LeaderTimer.RESEND_PARCEL, patience);
+    context.setTimer(LeaderTimer.RESEND_CHUNK, patience);
   }
 }

@@ -72,7 +72,7 @@ final class SplitCopy {
       unread.addFirst(new RowKeys.Range(progress.next(), unread.removeFirst().to()));
     }
     var drops = new ArrayList<Disk.Change>();
-    drops.add(new Disk.DeleteRange(RowKeys.UNDECIDED_TO, RowKeys.votesFrom(forgottenBelow)));
+    drops.add(new Disk.DeleteRange(RowKeys.PACKS_TO, RowKeys.votesFrom(forgottenBelow)));
     unread.stream()
         .filter(rows -> !rows.equals(RowKeys.MARKS))
         .forEach(rows -> drops.add(new Disk.DeleteRange(rows.from(), rows.to())));
@@ -129,13 +129,13 @@ final class SplitCopy {
     return backlogBytes + coming <= limits.chunkBytes();
   }
 
-  Table.Query nextPage(long reign) {
+  Table.Query nextPage(long leadership) {
     if (!stale.isEmpty()) {
-      return new Table.Read(reign, ReadPurpose.COPY.id(), stale);
+      return new Table.Read(leadership, ReadPurpose.COPY.id(), stale);
     }
     RowKeys.Range range = unread.getFirst();
     return new Table.Scan(
-        reign,
+        leadership,
         ReadPurpose.COPY.id(),
         range.from(),
         range.to(),

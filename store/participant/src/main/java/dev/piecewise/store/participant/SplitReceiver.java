@@ -67,7 +67,7 @@ final class SplitReceiver {
     SplitTransfer.ChunkId chunkId = splitChunk.label();
     boolean due = isDue(chunkId);
     if (due) {
-      if (chunkId.parcel() == 0 && !taken.equals(SplitTransfer.ChunkId.NONE)) {
+      if (chunkId.chunk() == 0 && !taken.equals(SplitTransfer.ChunkId.NONE)) {
         context.mark("dropped an earlier copy");
         RowKeys.inheritedWith(SlotRange.ALL)
             .forEach(rows -> writePipeline.deleteRange(rows.from(), rows.to()));
@@ -89,7 +89,7 @@ final class SplitReceiver {
   }
 
   private boolean isDue(SplitTransfer.ChunkId chunkId) {
-    boolean beginsCopy = chunkId.parcel() == 0 && chunkId.compareTo(taken) > 0;
+    boolean beginsCopy = chunkId.chunk() == 0 && chunkId.compareTo(taken) > 0;
     return !slotOwnership.ownsAny() && (beginsCopy || chunkId.equals(taken.next()));
   }
 }

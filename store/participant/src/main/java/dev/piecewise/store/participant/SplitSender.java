@@ -39,7 +39,7 @@ final class SplitSender {
   private static final int LONG_COPY_CHUNKS = 16;
 
   private final int shard;
-  private final long reign;
+  private final long leadership;
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
   private final SplitCheckpoint splitCheckpoint;
@@ -49,7 +49,6 @@ final class SplitSender {
   private final VoteGarbageCollector voteGarbageCollector;
   private final PartialVoteCollector partialVoteCollector;
   private final ParticipantSettings.Copying limits;
-  private final boolean keepsCheckpoints;
 
   /** Null unless a copy or a final chunk is on its way. */
   private SplitChunkSender splitChunkSender;
@@ -73,7 +72,7 @@ final class SplitSender {
 
   SplitSender(
       int shard,
-      long reign,
+      long leadership,
       WritePipeline writePipeline,
       SlotOwnership slotOwnership,
       SplitCheckpoint splitCheckpoint,
@@ -84,7 +83,7 @@ final class SplitSender {
       PartialVoteCollector partialVoteCollector,
       ParticipantSettings participantSettings) {
     this.shard = shard;
-    this.reign = reign;
+    this.leadership = leadership;
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
     this.splitCheckpoint = splitCheckpoint;
@@ -94,7 +93,6 @@ final class SplitSender {
     this.voteGarbageCollector = voteGarbageCollector;
     this.partialVoteCollector = partialVoteCollector;
     limits = participantSettings.copying();
-    keepsCheckpoints = participantSettings.upkeep().isPresent();
   }
 
   void recover(ShardRow.FinalSplitChunk finalSplitChunk, Context context) {
@@ -269,7 +267,7 @@ final class SplitSender {
 
   void askForPage(Context context) {
     if (reading == splitCopy) {
-      context.send(context.self(Table.REPLICA), splitCopy.nextPage(reign));
+      context.send(context.self(Table.REPLICA), splitCopy.nextPage(leadership));
     } else {
       reading = null;
     }
@@ -314,9 +312,9 @@ final class SplitSender {
     splitCopy =
         new SplitCopy(
             held ? RowKeys.inheritedWith(slots) : RowKeys.inheritedAgainWith(slots), limits);
-    boolean needsCheckpoint = keepsCheckpoints && held && slotOwnership.mayHaveCopiedIn(epoch);
+    boolean needsCheckpoint = held && slotOwnership.mayHaveCopiedIn(epoch);
     keyspace.reportTo(splitCopy);
-    long author = ((long) context.self().node() << 48) ^ (reign << 32) ^ context.incarnation();
+    long author = ((long) context.self().node() << 48) ^ (leadership << 32) ^ context.incarnation();
     SplitTransfer.ChunkId first = slotOwnership.beginCopy(epoch, author);
     splitChunkSender = new SplitChunkSender(child, first, writePipeline, limits.patience());
     if (held && splitCheckpoint.isFor(slots, child.shard(), epoch)) {
@@ -339,7 +337,8 @@ final class SplitSender {
   /** Nothing may end the write part-way through this. */
   private void bequeath(Context context) {
     splitCheckpoint.drop();
-    writePipeline.commitHistory().store();
+    preparedTransactions.emptyNumberedRows();
+    writePipeline.commitHistory().store(context);
     partialVoteCollector.share();
     context.mark("gave slots up");
     // Slots that were given up earlier may have gone before the index was built.
@@ -392,7 +391,7 @@ final class SplitSender {
     if (!changes.isEmpty() && !childOwnsSlots) {
       splitCheckpoint.onSent(splitChunkSender.label());
       splitChunkSender.send(changes.stream().map(this::forChild).toList(), false, context);
-      if (splitChunkSender.label().parcel() >= LONG_COPY_CHUNKS) {
+      if (splitChunkSender.label().chunk() >= LONG_COPY_CHUNKS) {
         keepLead(true, context);
       }
     }
@@ -403,6 +402,15 @@ final class SplitSender {
     if (change instanceof Disk.Put(Bytes row, ShardRow.CommittedParts history)) {
       ShardRow.CommittedParts own = history.touching(slots);
       return own.parts().isEmpty() ? new Disk.Delete(row) : new Disk.Put(row, own);
+    }
+    if (change instanceof Disk.Put(Bytes row, ShardRow.VotePack pack)) {
+      List<CommittedYes> own =
+          pack.votes().stream().filter(vote -> !isShared(vote.slots())).toList();
+      return own.isEmpty() ? new Disk.Delete(row) : new Disk.Put(row, VotePackFormat.pack(own));
+    }
+    // In an unfinished copy it might name a row that a later attempt has taken.
+    if (change instanceof Disk.Put(Bytes row, ShardRow.CommittedRows _)) {
+      return new Disk.Delete(row);
     }
     return withoutSharedVote(change);
   }
@@ -419,22 +427,24 @@ final class SplitSender {
           case Disk.Put(_, ShardRow.Prepared held) -> held.slots();
           default -> List.of();
         };
+    return isShared(parts) ? new Disk.Delete(RowKeys.of(change)) : change;
+  }
+
+  private boolean isShared(List<Integer> parts) {
     var lower = new SlotRange(slotOwnership.heldSlots().first(), slots.first() - 1);
-    return parts.stream().anyMatch(slots::contains) && parts.stream().anyMatch(lower::contains)
-        ? new Disk.Delete(RowKeys.of(change))
-        : change;
+    return parts.stream().anyMatch(slots::contains) && parts.stream().anyMatch(lower::contains);
   }
 
   /** The next leader may begin the copy anew, and the preferred one may fail again and again. */
   private void keepLead(boolean keep, Context context) {
     if (keep != keepsLead) {
       keepsLead = keep;
-      context.send(context.self(Table.REPLICA), new Table.KeepLeadership(reign, keep));
+      context.send(context.self(Table.REPLICA), new Table.KeepLeadership(leadership, keep));
     }
   }
 
   private void stop(Context context) {
-    context.cancel(LeaderTimer.RESEND_PARCEL);
+    context.cancel(LeaderTimer.RESEND_CHUNK);
     keepLead(false, context);
     keyspace.reportTo(null);
     splitChunkSender = null;

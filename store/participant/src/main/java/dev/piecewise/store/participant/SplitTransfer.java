@@ -33,24 +33,24 @@ public final class SplitTransfer {
    *
    * @param epoch that of the split
    * @param copy logged by the parent before it is used, so a deposed leader's is never the greatest
-   * @param parcel from 0. The first of a copy is empty, and has the child drop any earlier copy,
+   * @param chunk from 0. The first of a copy is empty, and has the child drop any earlier copy,
    *     unless it comes in a {@link Resume}
    * @param author tells apart two leaders that used one number, which only happens if the parent's
    *     table has gone back in time. It has no part in the order
    */
-  public record ChunkId(long epoch, long copy, long parcel, long author)
+  public record ChunkId(long epoch, long copy, long chunk, long author)
       implements Comparable<ChunkId> {
     static final ChunkId NONE = new ChunkId(0, 0, 0, 0);
 
     ChunkId next() {
-      return new ChunkId(epoch, copy, parcel + 1, author);
+      return new ChunkId(epoch, copy, chunk + 1, author);
     }
 
     @Override
     public int compareTo(ChunkId other) {
       return Comparator.comparingLong(ChunkId::epoch)
           .thenComparingLong(ChunkId::copy)
-          .thenComparingLong(ChunkId::parcel)
+          .thenComparingLong(ChunkId::chunk)
           .compare(this, other);
     }
   }

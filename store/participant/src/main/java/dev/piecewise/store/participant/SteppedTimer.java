@@ -2,7 +2,6 @@ package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Context;
 import java.time.Duration;
-import java.util.Optional;
 
 /**
  * A timer that one leader may begin and another end. It runs in steps, and its owner logs how far
@@ -25,15 +24,11 @@ final class SteppedTimer {
   private Duration stride = Duration.ZERO;
 
   /** Only a run that takes a single step is lengthened at random, by up to {@code jitter}. */
-  SteppedTimer(
-      LeaderTimer leaderTimer,
-      Duration length,
-      Duration jitter,
-      Optional<ParticipantSettings.Upkeep> upkeep) {
+  SteppedTimer(LeaderTimer leaderTimer, Duration length, Duration jitter, Duration shortestStep) {
     this.leaderTimer = leaderTimer;
     this.length = length;
     this.jitter = jitter;
-    shortestStep = upkeep.map(ParticipantSettings.Upkeep::step).orElse(length);
+    this.shortestStep = shortestStep;
   }
 
   /** The length may have been set lower since this was logged. */

@@ -17,7 +17,7 @@ import java.util.TreeSet;
 /**
  * Carries out {@link Reconciliation.MarkUncertain} and {@link Reconciliation.MarkGuess} on a
  * leader, a page of ids at a time. Until an id's new outcome is committed, nothing may claim it or
- * look it up.
+ * look it up. It also raises the fences that the replica has been sent, before anything is served.
  */
 final class UncertainOutcomes {
   private static final long NO_WRITE = Long.MAX_VALUE;
@@ -41,6 +41,7 @@ final class UncertainOutcomes {
   private List<Bytes> page;
 
   private long awaitedWrite = NO_WRITE;
+  private boolean fencesDue;
 
   UncertainOutcomes(
       WritePipeline writePipeline,
@@ -56,6 +57,18 @@ final class UncertainOutcomes {
     this.unrecorded = unrecorded;
     this.pageRows = pageRows;
     queued = new TreeSet<>(unrecorded.all());
+    expectFences();
+  }
+
+  void expectFences() {
+    fencesDue = !unrecorded.fences().isEmpty();
+  }
+
+  void raiseFences() {
+    if (fencesDue) {
+      fencesDue = false;
+      unrecorded.fences().forEach(keyspace::raise);
+    }
   }
 
   void add(List<Bytes> ids) {
@@ -68,7 +81,7 @@ final class UncertainOutcomes {
   }
 
   boolean isIdle() {
-    return page == null && queued.isEmpty();
+    return page == null && queued.isEmpty() && !fencesDue;
   }
 
   boolean holdsBack(Subtransaction subtransaction) {

@@ -36,7 +36,7 @@ final class VerifiedRecoveryPoints {
   private static final int MANY_SHARDS = 64;
 
   private final int shard;
-  private final long reign;
+  private final long leadership;
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
   private final String fetcher;
@@ -72,14 +72,14 @@ final class VerifiedRecoveryPoints {
 
   VerifiedRecoveryPoints(
       int shard,
-      long reign,
+      long leadership,
       WritePipeline writePipeline,
       SlotOwnership slotOwnership,
       String fetcher,
       ParticipantSettings participantSettings) {
     this.fetcher = fetcher;
     this.shard = shard;
-    this.reign = reign;
+    this.leadership = leadership;
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
     patience = participantSettings.patience().beforeResolving();
@@ -200,7 +200,7 @@ final class VerifiedRecoveryPoints {
   List<Object> heard(RecoveryPointCheck.Verified news, Context context) {
     RecoveryPointCheck.RequestId requestId = news.name();
     if (requestId.incarnation() != context.incarnation()
-        || requestId.reign() != reign
+        || requestId.leadership() != leadership
         || requestId.number() <= invalidated) {
       return List.of();
     }
@@ -302,7 +302,7 @@ final class VerifiedRecoveryPoints {
   /** This node's link to a leader may be cut, so a repeat goes to the followers' nodes too. */
   private void request(List<ShardMap.Owner> shards, boolean isRepeat, Context context) {
     int self = context.self().node();
-    var requestId = new RecoveryPointCheck.RequestId(context.incarnation(), reign, ++requests);
+    var requestId = new RecoveryPointCheck.RequestId(context.incarnation(), leadership, ++requests);
     var request =
         new RecoveryPointCheck.Request(
             requestId,

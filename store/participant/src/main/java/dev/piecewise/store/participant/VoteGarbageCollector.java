@@ -7,7 +7,6 @@ import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.shard.SlotWatermarks;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.time.Duration;
-import java.util.Optional;
 
 /**
  * Deletes the votes that nobody can need any more, a range of stamps at a time.
@@ -27,11 +26,11 @@ import java.util.Optional;
 final class VoteGarbageCollector {
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
-  private final FollowerRelay.Sender relay;
   private final PreparedTransactions preparedTransactions;
   private final PartialVoteCollector partialVoteCollector;
+  private final CommittedVotes committedVotes;
   private final SteppedTimer timer;
-  private final Optional<ParticipantSettings.Upkeep> upkeep;
+  private final ParticipantSettings.Upkeep upkeep;
   private final SlotWatermarks settledBelow = new SlotWatermarks();
   private ShardRow.Watermarks marks = new ShardRow.Watermarks(0, 0, 0);
 
@@ -48,18 +47,18 @@ final class VoteGarbageCollector {
   VoteGarbageCollector(
       WritePipeline writePipeline,
       SlotOwnership slotOwnership,
-      FollowerRelay.Sender relay,
       PreparedTransactions preparedTransactions,
       PartialVoteCollector partialVoteCollector,
+      CommittedVotes committedVotes,
       ParticipantSettings participantSettings) {
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
-    this.relay = relay;
     this.preparedTransactions = preparedTransactions;
     this.partialVoteCollector = partialVoteCollector;
+    this.committedVotes = committedVotes;
     upkeep = participantSettings.upkeep();
     Duration period = participantSettings.forgettingPeriod();
-    timer = new SteppedTimer(LeaderTimer.FORGET_VOTES, period, period.dividedBy(4), upkeep);
+    timer = new SteppedTimer(LeaderTimer.FORGET_VOTES, period, period.dividedBy(4), upkeep.step());
   }
 
   /** A child reads its table again once it has its slots, and a new copy may lack these rows. */
@@ -81,6 +80,18 @@ final class VoteGarbageCollector {
     lastSeal = progress.lastSeal();
     stalledPeriods = progress.stalledPeriods();
     answersLost = lastSeal > marks.forgottenBelow();
+  }
+
+  boolean hasHistoryBegun() {
+    return marks.historyBegun();
+  }
+
+  /** For a table from before version 3. Returns the stamp above all its votes. */
+  long beginHistory() {
+    marks =
+        new ShardRow.Watermarks(marks.forgottenBelow(), marks.sealedBelow(), marks.votedBelow());
+    writePipeline.put(RowKeys.WATERMARKS, marks);
+    return marks.votedBelow();
   }
 
   long sealedBelow() {
@@ -135,9 +146,7 @@ final class VoteGarbageCollector {
     if (timer.endStep()) {
       periodEnded(context);
     }
-    if (upkeep.isEmpty()) {
-      return;
-    }
+
     if (nextSeal == 0 && marks.forgottenBelow() >= marks.votedBelow()) {
       writePipeline.delete(RowKeys.FORGETTING);
     } else {
@@ -192,21 +201,22 @@ final class VoteGarbageCollector {
           owned.contains(PeerShard.DEANS_SLOT) ? "forgot votes" : "forgot votes on advice");
       writePipeline.deleteRange(
           RowKeys.votesFrom(marks.forgottenBelow()), RowKeys.votesFrom(allSettledBelow));
+      committedVotes.forget(allSettledBelow);
       raise(allSettledBelow, 0, 0);
       stalledPeriods = 0;
       partialVoteCollector.forgot(allSettledBelow);
-    } else if (upkeep.isPresent() && !isStalled()) {
+    } else if (!isStalled()) {
       stalledPeriods++;
     }
     raise(0, lastSeal, 0);
     if (isStalled()) {
-      partialVoteCollector.thin(marks.forgottenBelow(), context);
+      partialVoteCollector.collect(marks.forgottenBelow(), context);
       partialVoteCollector.canvass(lastSeal, context);
     }
   }
 
   private boolean isStalled() {
-    return upkeep.isPresent() && stalledPeriods >= upkeep.get().stalledPeriods();
+    return stalledPeriods >= upkeep.stalledPeriods();
   }
 
   private void askToSeal(SlotRange owned, Context context) {
@@ -229,9 +239,6 @@ final class VoteGarbageCollector {
     var seal = new PeerShard.Seal(lastSeal, slots.last(), context.self(PeerShard.SHARD));
     for (int node : peer.nodes()) {
       writePipeline.sendOnceDurable(PeerShard.at(node, peer.shard()), seal);
-    }
-    if (isStalled()) {
-      relay.ask(peer, asker -> new PeerShard.Seal(lastSeal, slots.last(), asker), context);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * What the next write will carry: the last change to each row, so that a hot key is written once
@@ -23,6 +24,9 @@ final class WriteBatch {
   private Disk.Change[] changes = new Disk.Change[MOST_SEARCHED];
   private int changeCount;
 
+  /** Whether some of the changes are null, because they were removed. */
+  private boolean hasGaps;
+
   /** Where the later changes are, by row; null while there are none. */
   private Map<Bytes, Integer> laterIndexes;
 
@@ -33,28 +37,41 @@ final class WriteBatch {
 
   /** A row that has a change already keeps its place. */
   void put(Bytes row, Disk.Change change) {
-    int hash = row.hashCode();
-    for (int index = 0; index < Math.min(changeCount, MOST_SEARCHED); index++) {
-      if (hashes[index] == hash && RowKeys.of(changes[index]).equals(row)) {
-        changes[index] = change;
-        return;
+    int index = indexOf(row);
+    if (index < 0) {
+      index = changeCount++;
+      if (index < MOST_SEARCHED) {
+        hashes[index] = row.hashCode();
+      } else {
+        laterIndexes = laterIndexes == null ? new HashMap<>() : laterIndexes;
+        laterIndexes.put(row, index);
+        changes = index < changes.length ? changes : Arrays.copyOf(changes, 2 * index);
       }
     }
-    if (changeCount < MOST_SEARCHED) {
-      hashes[changeCount] = hash;
-      changes[changeCount++] = change;
-    } else {
-      putLater(row, change);
+    changes[index] = change;
+  }
+
+  void remove(Bytes row) {
+    int index = indexOf(row);
+    if (index >= 0) {
+      changes[index] = null;
+      hasGaps = true;
+      if (index >= MOST_SEARCHED) {
+        laterIndexes.remove(row);
+      }
     }
   }
 
-  private void putLater(Bytes row, Disk.Change change) {
-    laterIndexes = laterIndexes == null ? new HashMap<>() : laterIndexes;
-    Integer known = laterIndexes.putIfAbsent(row, changeCount);
-    if (changeCount == changes.length) {
-      changes = Arrays.copyOf(changes, 2 * changeCount);
+  private int indexOf(Bytes row) {
+    int hash = row.hashCode();
+    for (int index = 0; index < Math.min(changeCount, MOST_SEARCHED); index++) {
+      if (hashes[index] == hash
+          && changes[index] != null
+          && RowKeys.of(changes[index]).equals(row)) {
+        return index;
+      }
     }
-    changes[known == null ? changeCount++ : known] = change;
+    return laterIndexes == null ? -1 : laterIndexes.getOrDefault(row, -1);
   }
 
   void dependOn(LogDependency position) {
@@ -84,7 +101,9 @@ final class WriteBatch {
   }
 
   List<Disk.Change> changes() {
-    return List.of(Arrays.copyOf(changes, changeCount));
+    return hasGaps
+        ? Arrays.stream(changes, 0, changeCount).filter(Objects::nonNull).toList()
+        : List.of(Arrays.copyOf(changes, changeCount));
   }
 
   List<LogDependency> dependencies() {
@@ -101,6 +120,7 @@ final class WriteBatch {
     Arrays.fill(hashes, 0, Math.min(changeCount, MOST_SEARCHED), 0);
     Arrays.fill(dependencies, 0, dependencyCount, null);
     changeCount = 0;
+    hasGaps = false;
     dependencyCount = 0;
   }
 }

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  */
 final class WritePipeline {
 
-  private final long reign;
+  private final long leadership;
   private final int batchBytes;
 
   private final Deque<Round> sent = new ArrayDeque<>();
@@ -82,8 +82,8 @@ final class WritePipeline {
       long write,
       long confirm) {}
 
-  WritePipeline(long reign, LeadershipStart leadershipStart, int batchBytes) {
-    this.reign = reign;
+  WritePipeline(long leadership, LeadershipStart leadershipStart, int batchBytes) {
+    this.leadership = leadership;
     this.batchBytes = batchBytes;
     start = leadershipStart.position();
     leadershipStart.dependencies().forEach(allDependencies::put);
@@ -101,8 +101,20 @@ final class WritePipeline {
     change(new Disk.Put(row, value));
   }
 
+  /** The same, after all the open write's other changes, even if the row has one already. */
+  void putLast(Bytes row, ShardRow value) {
+    batch.remove(row);
+    put(row, value);
+  }
+
   void delete(Bytes row) {
     change(new Disk.Delete(row));
+  }
+
+  /** The same, as {@link #putLast} does. */
+  void deleteLast(Bytes row) {
+    batch.remove(row);
+    delete(row);
   }
 
   /** Deletes a range of rows, which must not be written again before the next {@link #flush}. */
@@ -234,7 +246,8 @@ final class WritePipeline {
 
   void confirmReads(Context context) {
     if (owesConfirm()) {
-      context.send(context.self(Table.REPLICA), new Table.ConfirmLeadership(reign, ++confirmsSent));
+      context.send(
+          context.self(Table.REPLICA), new Table.ConfirmLeadership(leadership, ++confirmsSent));
     }
   }
 
@@ -278,7 +291,7 @@ final class WritePipeline {
     long write = 0;
     long confirm = 0;
     if (hasUnsentChanges()) {
-      commitHistory.store();
+      commitHistory.store(context);
       List<LogDependency> dependencies = batch.dependencies();
       changeLog.beforeWrite(dependencies, context);
       changes = batch.changes();
@@ -286,10 +299,10 @@ final class WritePipeline {
       write = ++writesSent;
 
       // A committed write proves the leadership just as well as a confirmation.
-      context.send(table, new Table.Write(reign, write, changes, dependencies));
+      context.send(table, new Table.Write(leadership, write, changes, dependencies));
     } else if (needsProof) {
       confirm = ++confirmsSent;
-      context.send(table, new Table.ConfirmLeadership(reign, confirm));
+      context.send(table, new Table.ConfirmLeadership(leadership, confirm));
     }
     sent.add(new Round(changes, openMessages, openBytes, write, confirm));
     hasUnsentChanges = false;

@@ -115,7 +115,7 @@ class ChangeLogTest {
     passTicks(TICKS * 3 / 4);
     readAfter(cursor);
 
-    table.beginNextReign(store.simulation.contextOf(Table.REPLICA.at(0, "0")));
+    table.beginNextLeadership(store.simulation.contextOf(Table.REPLICA.at(0, "0")));
     passTicks(TICKS * 3 / 4);
 
     assertThat(readAfter(cursor)).isInstanceOf(Backup.FeedChanges.class);
@@ -205,7 +205,7 @@ class ChangeLogTest {
     table.forcedAt++;
     table.recoveryPoint++;
     store.simulation.incarnation += 1_000_003;
-    table.beginNextReign(store.simulation.contextOf(Table.REPLICA.at(0, "0")));
+    table.beginNextLeadership(store.simulation.contextOf(Table.REPLICA.at(0, "0")));
     store.simulation.runFor(Duration.ofSeconds(1));
   }
 

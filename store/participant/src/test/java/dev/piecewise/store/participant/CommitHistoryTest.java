@@ -6,7 +6,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.ops.TransactionIds;
-import dev.piecewise.store.contracts.shard.Reconciliation;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Subtransaction;
@@ -38,8 +38,7 @@ class CommitHistoryTest {
     send(ID, add(A), add(B), add(F));
     runFor(60);
 
-    assertThat(store.tables.getFirst().rows.values())
-        .noneMatch(ShardRow.VoteRecord.class::isInstance);
+    assertThat(store.tables.getFirst().votes()).isEmpty();
     assertThat(idsOn(0)).containsExactly(ID);
     assertThat(historyOf(0).getFirst().slots()).containsExactlyInAnyOrder(Slots.of(B), Slots.of(F));
     assertThat(idsOn(1)).isEmpty();
@@ -91,6 +90,44 @@ class CommitHistoryTest {
     assertThat(idsOn(0)).containsExactly(ID);
   }
 
+  /** B509. */
+  @Test
+  void clocksThatAreAheadEraseNoRecordWithinTheRetentionTime() {
+    runFor(200);
+    long now = store.simulation.contextOf(SimulatedStore.SELF).clockMillis();
+    Bytes id = TransactionIds.dated("{a}soon", now + 1_000);
+    send(id, add(B));
+    runFor(1);
+
+    store.simulation.clocksAheadMillis = Duration.ofDays(1).toMillis();
+
+    runFor(RETENTION.toSeconds());
+    assertThat(idsOn(0)).containsExactly(id);
+    runFor(RETENTION.toSeconds());
+    assertThat(idsOn(0)).isEmpty();
+  }
+
+  @Test
+  void theRowsThatVersion2FiledByDeadlineGoAfterTwoRetentionTimes() {
+    runFor(1);
+    long deadline = 1_800_000_000_000L;
+    var part =
+        new CommittedPart(
+            new AttemptId(1, 0, 0), TransactionIds.dated("{a}", deadline), List.of(Slots.of(B)));
+    store
+        .tables
+        .getFirst()
+        .rows
+        .put(RowKeys.history(deadline, part.attempt()), new CommittedParts(List.of(part)));
+    store.tables.getFirst().rows.put(RowKeys.WATERMARKS, new ShardRow.Watermarks(0, 0, 2, false));
+    changeFirstLeader();
+
+    runFor(2 * RETENTION.toSeconds());
+    assertThat(idsOn(0)).containsExactly(part.id());
+    runFor(RETENTION.toSeconds());
+    assertThat(idsOn(0)).isEmpty();
+  }
+
   @Test
   void aChildGetsTheRecordsOfItsOwnSlots() {
     store = new SimulatedStore(1, Map.of(), SETTINGS);
@@ -106,26 +143,6 @@ class CommitHistoryTest {
     assertThat(idsOn(1)).containsExactly(ID);
   }
 
-  @Test
-  void noRowIsWrittenUntilTheVersionAllowsIt() {
-    store = new SimulatedStore(2, Map.of(), SETTINGS.keepingHistory(false));
-    send(Bytes.of("{a}early"), add(B));
-    runFor(1);
-    store
-        .simulation
-        .contextOf(SimulatedStore.SELF)
-        .send(Reconciliation.at(0, 0), new Reconciliation.KeepHistory());
-    send(ID, add(B));
-    runFor(1);
-    changeFirstLeader();
-    runFor(1);
-    send(Bytes.of("{a}later"), add(B));
-    runFor(1);
-
-    assertThat(committed).hasSize(3);
-    assertThat(idsOn(0)).isEqualTo(committed.subList(1, 3));
-  }
-
   /** B429. */
   @Test
   void anAbortedYesIsOnRecordUntilItsVoteIsForgotten() {
@@ -139,15 +156,6 @@ class CommitHistoryTest {
     assertThat(abortsOn(0)).isEmpty();
   }
 
-  @Test
-  void noAbortIsOnRecordUntilTheVersionAllowsIt() {
-    store = new SimulatedStore(2, Map.of(), SETTINGS.keepingHistory(false));
-    send(ID, new Op.Add(A, -9, 0), add(B));
-    runFor(1);
-
-    assertThat(abortsOn(0)).isEmpty();
-  }
-
   private List<Object> abortsOn(int shard) {
     return store.tables.get(shard).rows.values().stream()
         .filter(ShardRow.AbortRecord.class::isInstance)
@@ -155,7 +163,10 @@ class CommitHistoryTest {
   }
 
   private void changeFirstLeader() {
-    store.tables.getFirst().beginNextReign(store.simulation.contextOf(Table.REPLICA.at(0, "0")));
+    store
+        .tables
+        .getFirst()
+        .beginNextLeadership(store.simulation.contextOf(Table.REPLICA.at(0, "0")));
   }
 
   private static Op add(Bytes key) {
@@ -182,9 +193,11 @@ class CommitHistoryTest {
   }
 
   private List<CommittedPart> historyOf(int shard) {
-    return store.tables.get(shard).rows.values().stream()
-        .filter(CommittedParts.class::isInstance)
-        .flatMap(row -> ((CommittedParts) row).parts().stream())
+    return store
+        .tables
+        .get(shard)
+        .values()
+        .flatMap(row -> ShardRow.historyIn(row).stream())
         .toList();
   }
 }

@@ -33,8 +33,8 @@ class ElectionsTest {
   /** Each id comes at another point of a generation. */
   @ParameterizedTest
   @ValueSource(ints = {700, 3_000, 40_000})
-  void idsAreForgottenButNeverEarly(int reignMillis) {
-    electEvery(reignMillis);
+  void idsAreForgottenButNeverEarly(int leadershipMillis) {
+    electEvery(leadershipMillis);
     for (int count = 0; count < 8; count++) {
       store.simulation.runFor(Duration.ofMillis(37_013));
       Bytes row = claimADatedId();
@@ -49,7 +49,8 @@ class ElectionsTest {
   void aSweepGoesOnWhereTheLastLeaderLeftIt() {
     Bytes row = claimADatedId();
     var young =
-        new ShardRow.OutcomeRecord(OUTCOME, Integer.MAX_VALUE, Optional.empty(), List.of(), false);
+        new ShardRow.OutcomeRecord(
+            OUTCOME, Integer.MAX_VALUE, Optional.empty(), List.of(), false, true);
     IntStream.range(0, 20_000)
         .forEach(it -> table.rows.put(RowKeys.idsIn(0).from().concat(Bytes.of("" + it)), young));
     electEvery(3_000);
@@ -112,7 +113,7 @@ class ElectionsTest {
     store.simulation.after(
         1_000L * millis,
         () -> {
-          table.beginNextReign(store.simulation.contextOf(Table.REPLICA.at(0, "0")));
+          table.beginNextLeadership(store.simulation.contextOf(Table.REPLICA.at(0, "0")));
           electEvery(millis);
         });
   }

@@ -75,7 +75,7 @@ class ExpansionTest {
           store.simulation.poolBytes = MEBIBYTE;
           for (int shard = 0; shard < SHARDS; shard++) {
             var table = Table.REPLICA.at(shard, Integer.toString(shard));
-            store.tables.get(shard).beginNextReign(store.simulation.contextOf(table));
+            store.tables.get(shard).beginNextLeadership(store.simulation.contextOf(table));
           }
         });
 

@@ -122,7 +122,7 @@ class LateVoteTest {
   @Test
   void norByALeaderThatTheCanvassNeverReached() {
     voteAndGoBack();
-    beginNextReign(1);
+    beginNextLeadership(1);
     prepare(LATE, 1);
     decide(LATE, 1);
 
@@ -144,7 +144,7 @@ class LateVoteTest {
   @Test
   void norOnAnAnswerFromBeforeTheCanvass() {
     var requests = new ArrayList<RecoveryPointCheck.Request>();
-    beginNextReign(1);
+    beginNextLeadership(1);
     voteAndGoBack();
     simulation.cutLinks.add(Set.of(0, 1));
     simulation.onlooker =
@@ -218,7 +218,7 @@ class LateVoteTest {
 
   @Test
   void aShardThatFailsJustAfterAFirstCommitKeepsNoKeyLockedElsewhere() {
-    beginNextReign(1);
+    beginNextLeadership(1);
     prepare(LATE, 0, 1);
     simulation.cutLinks.addAll(List.of(Set.of(0, 1), Set.of(0, 2)));
     decide(LATE, 1);
@@ -228,7 +228,7 @@ class LateVoteTest {
 
   @Test
   void forWhichAVoteWaitsButNotForLong() {
-    beginNextReign(1);
+    beginNextLeadership(1);
     simulation.cutLinks.addAll(List.of(Set.of(0, 1), Set.of(0, 2)));
     places.clear();
     prepare(LATE, 1);
@@ -241,7 +241,7 @@ class LateVoteTest {
   /** B387. Until then, a read would go before an attempt that its model has committed. */
   @Test
   void aReportThatHasToWaitEndsTheDelayOfItsOwnVote() {
-    beginNextReign(1);
+    beginNextLeadership(1);
     simulation.cutLinks.addAll(List.of(Set.of(0, 1), Set.of(0, 2)));
     prepare(LATE, 0, 1);
     long votes = simulation.sent(Shard.Voted.class);
@@ -256,7 +256,7 @@ class LateVoteTest {
 
   @Test
   void theQuestionGoesRoundACutLink() {
-    beginNextReign(1);
+    beginNextLeadership(1);
     simulation.cutLinks.add(Set.of(0, 1));
     prepare(LATE, 0, 1);
     decide(LATE, 0, 1);
@@ -293,7 +293,7 @@ class LateVoteTest {
     table.rows.clear();
     table.rows.putAll(snapshot);
     table.recoveryPoint = 2;
-    beginNextReign(0);
+    beginNextLeadership(0);
   }
 
   private void canvass() {
@@ -301,10 +301,10 @@ class LateVoteTest {
     send(RecoveryPointCheck.at(1, 1), new RecoveryPointCheck.Invalidate(List.of(end), 0, 1));
   }
 
-  private void beginNextReign(int shard) {
+  private void beginNextLeadership(int shard) {
     tables
         .get(shard)
-        .beginNextReign(simulation.contextOf(Shard.at(shard, shard).as(Table.REPLICA)));
+        .beginNextLeadership(simulation.contextOf(Shard.at(shard, shard).as(Table.REPLICA)));
     simulation.runFor(Duration.ofMillis(30));
   }
 
@@ -319,9 +319,9 @@ class LateVoteTest {
   }
 
   private void decide(AttemptId attemptId, int... shards) {
-    var cited = List.of(places.get(0), places.get(1));
+    var dependencies = List.of(places.get(0), places.get(1));
     for (int shard : shards) {
-      send(Shard.at(shard, shard), new Shard.Decide(attemptId, true, cited));
+      send(Shard.at(shard, shard), new Shard.Decide(attemptId, true, dependencies));
     }
   }
 

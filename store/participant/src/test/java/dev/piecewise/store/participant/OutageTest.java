@@ -42,7 +42,7 @@ class OutageTest {
     assertThat(balance(1)).isEqualTo(721);
     assertThat(store.tables)
         .allMatch(table -> table.rows.tailMap(RowKeys.UNDECIDED_FROM).isEmpty())
-        .noneMatch(table -> table.rows.containsKey(RowKeys.THINNED));
+        .noneMatch(table -> table.rows.containsKey(RowKeys.PARTIAL_GC));
   }
 
   @Test
@@ -123,7 +123,7 @@ class OutageTest {
   }
 
   private int votesOn(int shard) {
-    return store.tables.get(shard).rows.tailMap(RowKeys.votesFrom(0)).size();
+    return store.tables.get(shard).votes().size();
   }
 
   private long balance(int shard) {

@@ -90,7 +90,7 @@ class ParticipantTest {
     var rows = store.tables.getFirst().rows;
     rows.put(
         RowKeys.id(KEY),
-        new ShardRow.OutcomeRecord(NO_DEADLINE, 0, Optional.empty(), List.of(), false));
+        new ShardRow.OutcomeRecord(NO_DEADLINE, 0, Optional.empty(), List.of(), false, false));
 
     store.simulation.runFor(RETENTION.multipliedBy(4));
     assertThat(store.run(claim(KEY, NO_DEADLINE))).isEqualTo(new Vote.Known(NO_DEADLINE));
@@ -137,7 +137,7 @@ class ParticipantTest {
     store
         .tables
         .getFirst()
-        .beginNextReign(store.simulation.contextOf(Shard.at(0, 0).as(Table.REPLICA)));
+        .beginNextLeadership(store.simulation.contextOf(Shard.at(0, 0).as(Table.REPLICA)));
     store.simulation.runFor(RETENTION.multipliedBy(2));
   }
 

@@ -69,7 +69,7 @@ class ReconciliationTest {
         .containsExactly(tuple(List.of(KEYS.get(shard)), Basis.GUESS));
     assertThat(read(KEYS.get(shard))).isEqualTo(value(null));
     pass(60);
-    assertThat(store.tables).allMatch(table -> count(table, ShardRow.VoteRecord.class) == 0);
+    assertThat(store.tables).allMatch(table -> table.votes().isEmpty());
     assertThat(reconcile().decisions()).isEmpty();
   }
 
@@ -131,7 +131,10 @@ class ReconciliationTest {
     IntStream.range(0, 20_000)
         .forEach(it -> ids.add(Bytes.of("!{" + KEYS.getFirst().utf8() + "}" + it)));
     participant.receive(new Reconciliation.MarkUncertain(ids), store.simulation.contextOf(address));
-    store.tables.getFirst().beginNextReign(store.simulation.contextOf(address.as(Table.REPLICA)));
+    store
+        .tables
+        .getFirst()
+        .beginNextLeadership(store.simulation.contextOf(address.as(Table.REPLICA)));
 
     assertThat(store.run(claim())).isEqualTo(Vote.Refused.BUSY);
     pass(5);
@@ -224,6 +227,22 @@ class ReconciliationTest {
     assertThat(read(UPPER_KEY)).isEqualTo(value("old"));
   }
 
+  /** It fails with bugs/participant/recover-starves-a-split.patch. */
+  @Test
+  void aSplitIsRepeatedThoughRoundsComeFasterThanTheAnswerThatEndsIt() {
+    rollBack(0, splitAndOverwrite());
+    rollBack(1, Map.of());
+    Reconciler reconciler = addReconciler();
+
+    for (int poll = 0; poll < 20_000 && !reconciler.progress().done(); poll++) {
+      outside().send(RECONCILER, new Reconciliation.Poll(topology));
+      store.simulation.runFor(Duration.ofNanos(100_000));
+    }
+
+    assertThat(reconciler.progress().done()).isTrue();
+    assertThat(read(UPPER_KEY)).isEqualTo(value("old"));
+  }
+
   @Test
   void aSecondCopyForAnEmptyChildLeavesOutTheVotesOnTheParentsOwnParts() {
     rollBack(0, splitAndOverwrite());
@@ -235,7 +254,44 @@ class ReconciliationTest {
     assertThat(read(KEYS.getFirst())).isEqualTo(value(null));
   }
 
-  /** The child is lost before it has acknowledged the last parcel, so the parent has its rows. */
+  @Test
+  void aSecondCopyLeavesThemOutOfItsPacksToo() {
+    rollBack(0, splitAndOverwrite());
+    rollBack(1, Map.of());
+    AttemptId shared = prepareLowerPart();
+    outside().send(Shard.at(0, 0), new Shard.Decide(shared, true, List.of()));
+
+    reconcile();
+
+    assertThat(count(store.tables.getFirst(), ShardRow.VotePack.class)).isOne();
+    assertThat(count(store.tables.getLast(), ShardRow.VotePack.class)).isZero();
+  }
+
+  /** The child gets no undecided attempts then, and would refuse one that may have committed. */
+  @Test
+  void aCopyThatIsBegunAgainHasTheVotesOfUndecidedAttempts() {
+    found(2, Map.of());
+    store.simulation.cutLinks.addAll(Set.of(Set.of(1, 0), Set.of(1, 2), Set.of(1, 1_000)));
+    store.transact(List.of(add(1), add(2)), _ -> {});
+    pass(1);
+    List<AttemptId> undecided = store.tables.getFirst().votes();
+    store.split(add(1).slot());
+    while (store.simulation.marked("gave slots up") == 0) {
+      store.simulation.runFor(Duration.ofNanos(100_000));
+    }
+    store.simulation.cutLinks.add(Set.of(0, 2));
+    rollBack(2, Map.of());
+
+    store.simulation.cutLinks.remove(Set.of(0, 2));
+    store.simulation.add((_, _) -> {}, RECONCILER, Reconciler.INTERFACES);
+    outside().send(Reconciliation.at(0, 0), new Reconciliation.Inspect(1, 0, RECONCILER));
+    pass(2);
+
+    assertThat(store.simulation.marked("restarted a copy")).isOne();
+    assertThat(store.tables.getLast().votes()).hasSize(1).isEqualTo(undecided);
+  }
+
+  /** The child is lost before it has acknowledged the last chunk, so the parent has its rows. */
   @Test
   void aCopyThatIsBegunAgainAfterTheHandOverLeavesThemOutToo() {
     found(1, Map.of(UPPER_KEY, VersionedValue.ABSENT.holding(Bytes.of("old"))));
@@ -313,6 +369,8 @@ class ReconciliationTest {
     assertThat(read(large)).isEqualTo(value(null));
     assertThat(census(0)).isOne();
     assertThat(store.tables.getFirst().rows).doesNotContainKey(Table.TORN);
+    assertThat(store.tables.getFirst().votes())
+        .contains(((ShardRow.Prepared) torn.get(RowKeys.undecided(0))).attempt());
   }
 
   @Test
@@ -323,7 +381,7 @@ class ReconciliationTest {
     Op watch = watch(UPPER_KEY);
 
     rollBack(0, before);
-    beginReign(77);
+    beginLeadership(77);
     store.run(new Op.Add(UPPER_KEY, 5_000));
     pass(1);
 
@@ -334,7 +392,7 @@ class ReconciliationTest {
   void afterALossOnlyAWatchWhoseKeyWasTouchedIsDeclined() {
     found(1, Map.of(UPPER_KEY, VersionedValue.ABSENT.holding(Bytes.of("1"))));
     Op earlier = watch(UPPER_KEY);
-    beginReign(77);
+    beginLeadership(77);
     assertThat(ask(earlier)).isEqualTo(Vote.Refused.BUSY);
 
     Op later = watch(UPPER_KEY);
@@ -345,10 +403,10 @@ class ReconciliationTest {
   @Test
   void aWatchFromAfterALossOutlivesTheLogsMemoryOfItAndASplit() {
     found(1, Map.of(UPPER_KEY, VersionedValue.ABSENT.holding(Bytes.of("1"))));
-    beginReign(77);
+    beginLeadership(77);
     Op watch = watch(UPPER_KEY);
 
-    beginReign(0);
+    beginLeadership(0);
     assertThat(ask(watch)).isInstanceOf(Vote.Yes.class);
     split();
     assertThat(ask(watch)).isInstanceOf(Vote.Yes.class);
@@ -359,7 +417,7 @@ class ReconciliationTest {
     splitOverAnEarlierCopyWith(RowKeys.LAST_LOSS, new ShardRow.LastLoss(77, 0));
     Op watch = watch(UPPER_KEY);
 
-    store.tables.get(1).beginNextReign(store.simulation.contextOf(Table.REPLICA.at(1, "1")));
+    store.tables.get(1).beginNextLeadership(store.simulation.contextOf(Table.REPLICA.at(1, "1")));
     pass(1);
 
     assertThat(ask(watch)).isInstanceOf(Vote.Yes.class);
@@ -369,7 +427,7 @@ class ReconciliationTest {
   void aChildDoesNotTakeVotesForDeletedThatOnlyAnEarlierCopyHadDeleted() {
     var everything = new ShardRow.CollectedRange(0, Long.MAX_VALUE, List.of());
     splitOverAnEarlierCopyWith(
-        RowKeys.THINNED, new ShardRow.PartialGcProgress(List.of(everything), 0, 0));
+        RowKeys.PARTIAL_GC, new ShardRow.PartialGcProgress(List.of(everything), 0, 0));
     var unseen = new AttemptId(1_000, 7, 7);
 
     outside().send(PeerShard.at(1, 1), new PeerShard.Seal(1_001, UPPER.last(), PeerShard.at(0, 0)));
@@ -397,12 +455,12 @@ class ReconciliationTest {
   @Test
   void aLossThatAnOperatorNamesEndsWatchesForGood() {
     found(1, Map.of(UPPER_KEY, VersionedValue.ABSENT.holding(Bytes.of("1"))));
-    beginReign(77);
+    beginLeadership(77);
     Op watch = watch(UPPER_KEY);
 
     outside().send(Reconciliation.at(0, 0), new Reconciliation.NoteLoss(88));
     pass(1);
-    beginReign(77);
+    beginLeadership(77);
 
     assertThat(ask(watch)).isEqualTo(Vote.Refused.BUSY);
   }
@@ -417,7 +475,7 @@ class ReconciliationTest {
     Map<Bytes, Object> rows = store.tables.get(1).rows;
 
     for (int time = 0; time < 2; time++) {
-      // As a parcel with the parent's row would.
+      // As a chunk with the parent's row would.
       rows.put(RowKeys.LAST_LOSS, new ShardRow.LastLoss(77, 0));
       outside().send(Reconciliation.at(1, 1), new Reconciliation.NoteLoss(88));
       pass(1);
@@ -536,12 +594,12 @@ class ReconciliationTest {
     return new ShardMap.Range(slots, child, epoch);
   }
 
-  private void beginReign(long forcedAt) {
+  private void beginLeadership(long forcedAt) {
     store.tables.getFirst().forcedAt = forcedAt;
     store
         .tables
         .getFirst()
-        .beginNextReign(store.simulation.contextOf(Shard.at(0, 0).as(Table.REPLICA)));
+        .beginNextLeadership(store.simulation.contextOf(Shard.at(0, 0).as(Table.REPLICA)));
     pass(1);
   }
 
@@ -583,7 +641,7 @@ class ReconciliationTest {
   }
 
   /** Of an attempt with a part in each half of the slots, only this one ever arrives. */
-  private void prepareLowerPart() {
+  private AttemptId prepareLowerPart() {
     var attemptId = new AttemptId(outside().clockMillis() / 1_000, 7, 0);
     List<Integer> slots = List.of(add(0).slot(), add(2).slot());
     outside()
@@ -592,6 +650,7 @@ class ReconciliationTest {
             new Shard.Prepare(
                 attemptId, new TransactionAge(0, 0), slots, add(0), Shard.CLIENT.at(1_000)));
     pass(2);
+    return attemptId;
   }
 
   private void split() {
@@ -680,6 +739,6 @@ class ReconciliationTest {
   }
 
   private static long count(SteadyTable table, Class<?> type) {
-    return table.rows.values().stream().filter(type::isInstance).count();
+    return table.values().filter(type::isInstance).count();
   }
 }

@@ -64,7 +64,7 @@ class SharedMemoryTest {
             List.of(
                 new ShardRow.VoteRecord(ShardRow.AbridgedVote.VOTE, slots),
                 new ShardRow.AbridgedVote(slots, Optional.empty()),
-                new ShardRow.Prepared(null, null, slots, subtransaction, null)))
+                new ShardRow.Prepared(null, null, slots, subtransaction, null, Optional.empty())))
         .allMatch(row -> row.approximateBytes() >= 2 * slots.size());
   }
 

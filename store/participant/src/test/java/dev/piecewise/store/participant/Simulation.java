@@ -69,6 +69,9 @@ final class Simulation {
 
   final Set<Integer> suspected = new HashSet<>();
 
+  /** Of every wall clock. Timers do not notice. */
+  long clocksAheadMillis;
+
   /** Is shown each message as it is sent, with its sender. */
   BiConsumer<Ref<?>, Object> onlooker = (_, _) -> {};
 
@@ -190,9 +193,9 @@ final class Simulation {
       }
       if (to.node() < FIRST_FOLLOWER) {
         after(local ? HOP_MICROS : pace.link(random), () -> host.machine.receive(message, host));
-      } else if (message instanceof ClockPoll.Request(var leader)) {
+      } else if (message instanceof ClockPoll.Request(var leader, long tag)) {
         // Followers are not simulated, and this is all that a leader asks of their participants.
-        var reading = new ClockPoll.Reading(to.node(), clockMillis());
+        var reading = new ClockPoll.Reading(to.node(), clockMillis(), tag);
         after(pace.link(random) + pace.link(random), () -> send(leader, reading));
       }
     }
@@ -246,7 +249,7 @@ final class Simulation {
 
     @Override
     public long clockMillis() {
-      return nowMicros / 1_000;
+      return nowMicros / 1_000 + clocksAheadMillis;
     }
 
     @Override

@@ -73,7 +73,7 @@ class SplitCheckpointTest {
     assertThat(store.simulation.marked("restarted a copy")).isOne();
   }
 
-  /** The label of its last parcel is later than some of its other rows. */
+  /** The label of its last chunk is later than some of its other rows. */
   @Test
   void aTornChildIsCopiedToAnew() {
     copyUnderASecondLeader();
@@ -95,7 +95,7 @@ class SplitCheckpointTest {
     }
     elect(0);
     store.simulation.runFor(Duration.ofSeconds(10));
-    assertThat(parent.rows.values()).noneMatch(ShardRow.VoteRecord.class::isInstance);
+    assertThat(parent.votes()).isEmpty();
     finishUnderElections();
 
     assertThat(store.simulation.marked("dropped an earlier copy")).isOne();
@@ -151,7 +151,7 @@ class SplitCheckpointTest {
 
   /** Each leader serves for a while before it hears of the split. */
   private void finishUnderElections() {
-    for (int reign = 0; reign < 40 && inherited == null; reign++) {
+    for (int leadership = 0; leadership < 40 && inherited == null; leadership++) {
       elect(0);
       work(random.nextInt(30));
       store.repeatSplit();
@@ -241,7 +241,7 @@ class SplitCheckpointTest {
 
   private void elect(int shard) {
     var table = Table.REPLICA.at(shard, Integer.toString(shard));
-    store.tables.get(shard).beginNextReign(store.simulation.contextOf(table));
+    store.tables.get(shard).beginNextLeadership(store.simulation.contextOf(table));
   }
 
   private SteadyTable child() {
@@ -263,8 +263,7 @@ class SplitCheckpointTest {
             1_024, 8 << 10, 1 << 20, 4, Duration.ZERO, Duration.ofMillis(50)),
         Duration.ofSeconds(1),
         usual.retention(),
-        usual.upkeep(),
-        usual.keepsHistory());
+        usual.upkeep());
   }
 
   private static Map<Bytes, VersionedValue> opening() {

@@ -104,7 +104,7 @@ class SplitTest {
   }
 
   @Test
-  void aShardInDoubtFindsAFellowThatHasMovedByAskingWhereItWas() {
+  void aShardInDoubtFindsAPeerThatHasMovedByAskingWhereItWas() {
     ShardMap founding = ShardMap.even(List.of(List.of(0), List.of(1)));
     var simulation = new Simulation(Pace.STEADY);
     var inDoubt = new Participant(founding, 0, SETTINGS);

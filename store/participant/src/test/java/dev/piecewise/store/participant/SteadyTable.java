@@ -7,6 +7,7 @@ import dev.piecewise.machine.Machine;
 import dev.piecewise.store.contracts.log.LeadershipStart;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.table.SizeEstimates;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A table that always leads, and commits at a given pace. */
 final class SteadyTable implements Machine<Object> {
@@ -37,9 +39,9 @@ final class SteadyTable implements Machine<Object> {
   /** What it has been advised about keeping the lead, in order. */
   final List<Boolean> leadKept = new ArrayList<>();
 
-  private long reign = 1;
+  private long leadership = 1;
 
-  /** What it tells later reigns of a forced restart. */
+  /** What it tells later leaderships of a forced restart. */
   long forcedAt;
 
   /** Names its log's recovery point. */
@@ -69,35 +71,52 @@ final class SteadyTable implements Machine<Object> {
   @Override
   public void start(Context context) {
     // A test may have begun a later leadership already.
-    if (reign == 1) {
+    if (leadership == 1) {
       lead(context);
     }
   }
 
   /** As if another replica had been elected. The writes that are not committed are lost. */
-  void beginNextReign(Context context) {
+  void beginNextLeadership(Context context) {
     uncommitted.forEach(write -> context.cancel(write.number()));
     uncommitted.clear();
     ripe.clear();
-    reign++;
+    leadership++;
     lead(context);
+  }
+
+  /** Its values, as {@link CommittedYes#resolve} gives them. */
+  Stream<Object> values() {
+    List<Disk.Row> all =
+        rows.entrySet().stream().map(row -> new Disk.Row(row.getKey(), row.getValue())).toList();
+    return CommittedYes.resolve(all).stream().map(Disk.Row::value);
+  }
+
+  /** The attempts that it has a vote on. */
+  List<AttemptId> votes() {
+    return rows.entrySet().stream()
+        .flatMap(row -> StoredVote.in(row.getKey(), row.getValue()).stream())
+        .map(StoredVote::attempt)
+        .distinct()
+        .toList();
   }
 
   private void lead(Context context) {
     var position =
         new LogDependency(
-            ReplicaGroup.idOf(context.self().name()), 1, recoveryPoint, reign, writes);
+            ReplicaGroup.idOf(context.self().name()), 1, recoveryPoint, leadership, writes);
     reply(
-        new Table.BecameLeader(reign, new LeadershipStart(position, List.of(), forcedAt)), context);
+        new Table.BecameLeader(leadership, new LeadershipStart(position, List.of(), forcedAt)),
+        context);
     if (rows.containsKey(Table.TORN)) {
-      reply(new Table.Torn(reign), context);
+      reply(new Table.Torn(leadership), context);
     }
   }
 
   @Override
   public void receive(Object request, Context context) {
     switch (request) {
-      case Table.Request stale when stale.reign() != reign -> {}
+      case Table.Request stale when stale.leadership() != leadership -> {}
 
       case Table.KeepLeadership(_, boolean keep) -> leadKept.add(keep);
       case Table.Write _ when stalled -> {}
@@ -135,11 +154,11 @@ final class SteadyTable implements Machine<Object> {
         Table.Write write = uncommitted.removeFirst();
         writes++;
         write.changes().forEach(this::apply);
-        reply(new Table.Written(reign, write.number()), context);
+        reply(new Table.Written(leadership, write.number()), context);
       }
-    } else if (((Table.ConfirmLeadership) request).reign() == reign) {
+    } else if (((Table.ConfirmLeadership) request).leadership() == leadership) {
       reply(
-          new Table.LeadershipConfirmed(reign, ((Table.ConfirmLeadership) request).number()),
+          new Table.LeadershipConfirmed(leadership, ((Table.ConfirmLeadership) request).number()),
           context);
     }
   }
@@ -157,7 +176,7 @@ final class SteadyTable implements Machine<Object> {
     long bytes = found.stream().mapToLong(row -> ((ShardRow) row.value()).approximateBytes()).sum();
     bytesRead += bytes;
     mostBytesInAnswer = Math.max(mostBytesInAnswer, bytes);
-    reply(new Table.Rows(reign, query.id(), found), context);
+    reply(new Table.Rows(leadership, query.id(), found), context);
   }
 
   private static void reply(Table.Reply reply, Context context) {

@@ -225,7 +225,7 @@ class WideAttemptTest {
         simulation.cutLinks.add(Set.of(shard, other));
       }
       var table = Shard.at(shard, shard).as(Table.REPLICA);
-      store.tables.get(shard).beginNextReign(simulation.contextOf(table));
+      store.tables.get(shard).beginNextLeadership(simulation.contextOf(table));
     }
     simulation.runFor(Duration.ofMillis(200));
   }

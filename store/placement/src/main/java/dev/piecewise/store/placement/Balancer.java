@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 
 /**
  * Finds one move that makes the spread better: over zones, then of replicas, then of hot leaders,
@@ -31,11 +32,17 @@ final class Balancer {
             node -> spareFor(group, node, 1, nodeLoads).map(spare -> replace(group, node, spare)));
   }
 
+  /** Takes a replica off this node, if its group's spread over zones does not suffer. */
+  static Optional<ReplicaGroup> off(int node, ReplicaGroup group, NodeLoads nodeLoads) {
+    return spareFor(group, node, 0, nodeLoads).map(spare -> replace(group, node, spare));
+  }
+
   /** A node for a member's place, which shares a zone with at least so many fewer of the others. */
   private static Optional<Integer> spareFor(
       ReplicaGroup group, int node, int gain, NodeLoads nodeLoads) {
     List<Integer> others = othersIn(group, node);
     return nodeLoads
+        .forReplicaOf(group)
         .spareBesides(group.members(), others)
         .filter(
             spare ->
@@ -54,9 +61,14 @@ final class Balancer {
   static Optional<ReplicaGroup> replicas(List<ReplicaGroup> movable, NodeLoads nodeLoads) {
     ReplicaGroup best = null;
     int bestScore = 0;
+    int fewest = nodeLoads.free().stream().mapToInt(nodeLoads::replicasOn).min().orElse(0);
     for (ReplicaGroup shard : movable) {
       for (int place = 0; place < shard.members().size(); place++) {
         int node = shard.members().get(place);
+        // An even cluster seeks no spare at all.
+        if (nodeLoads.replicasOn(node) - fewest <= 1) {
+          continue;
+        }
         int spare = spareFor(shard, node, 0, nodeLoads).orElse(node);
         int gap = nodeLoads.replicasOn(node) - nodeLoads.replicasOn(spare);
         boolean leadShouldGo = nodeLoads.leadersOn(node) - nodeLoads.leadersOn(spare) > 1;
@@ -71,9 +83,14 @@ final class Balancer {
   }
 
   /** Hands a hot shard's lead to the member with the least other hot load, if that has less. */
-  static Optional<ReplicaGroup> hotLeader(ReplicaGroup shard, int weight, NodeLoads nodeLoads) {
+  static Optional<ReplicaGroup> hotLeader(
+      ReplicaGroup shard,
+      int weight,
+      NodeLoads nodeLoads,
+      BiPredicate<Integer, ReplicaGroup> mayLead) {
     int leader = shard.members().getFirst();
     return othersIn(shard, leader).stream()
+        .filter(heir -> mayLead.test(heir, shard))
         .min(Comparator.comparing(nodeLoads::hotLeadersOn))
         .filter(heir -> nodeLoads.hotLeadersOn(heir) < nodeLoads.hotLeadersOn(leader) - weight)
         .map(heir -> handOver(shard, heir));
@@ -84,7 +101,8 @@ final class Balancer {
    * the shortest chain of shards between two such, and takes its last step. The next chain is then
    * shorter.
    */
-  static Optional<ReplicaGroup> leaders(List<ReplicaGroup> movable, NodeLoads nodeLoads) {
+  static Optional<ReplicaGroup> leaders(
+      List<ReplicaGroup> movable, NodeLoads nodeLoads, BiPredicate<Integer, ReplicaGroup> mayLead) {
     var ledBy = new TreeMap<Integer, List<ReplicaGroup>>();
     movable.forEach(
         shard ->
@@ -93,19 +111,25 @@ final class Balancer {
         .map(nodeLoads::leadersOn)
         .distinct()
         .sorted(Comparator.reverseOrder())
-        .flatMap(level -> lastStep(level, ledBy, nodeLoads).stream())
+        .flatMap(level -> lastStep(level, ledBy, nodeLoads, mayLead).stream())
         .findFirst()
         .map(step -> handOver(step.shard(), step.heir()));
   }
 
   private static Optional<Step> lastStep(
-      int level, Map<Integer, List<ReplicaGroup>> ledBy, NodeLoads nodeLoads) {
+      int level,
+      Map<Integer, List<ReplicaGroup>> ledBy,
+      NodeLoads nodeLoads,
+      BiPredicate<Integer, ReplicaGroup> mayLead) {
     var queue = new ArrayDeque<Integer>();
     ledBy.keySet().stream().filter(node -> nodeLoads.leadersOn(node) == level).forEach(queue::add);
     var seen = new TreeSet<>(queue);
     while (!queue.isEmpty()) {
       for (ReplicaGroup shard : ledBy.getOrDefault(queue.removeFirst(), List.of())) {
         for (int node : shard.members()) {
+          if (!mayLead.test(node, shard)) {
+            continue;
+          }
           if (nodeLoads.leadersOn(node) < level - 1) {
             return Optional.of(new Step(shard, node));
           } else if (seen.add(node)) {

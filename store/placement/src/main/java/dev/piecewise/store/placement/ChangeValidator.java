@@ -40,6 +40,7 @@ final class ChangeValidator {
 
   private final TopologyStore topologyStore;
   private final NodeLiveness nodeLiveness;
+  private final DiskSpaces diskSpaces;
   private final TaskMonitor tasks;
   private final SurplusReplicaHolders surplusReplicaHolders;
   private final PlacementSettings settings;
@@ -47,11 +48,13 @@ final class ChangeValidator {
   ChangeValidator(
       TopologyStore topologyStore,
       NodeLiveness nodeLiveness,
+      DiskSpaces diskSpaces,
       TaskMonitor tasks,
       SurplusReplicaHolders surplusReplicaHolders,
       PlacementSettings settings) {
     this.topologyStore = topologyStore;
     this.nodeLiveness = nodeLiveness;
+    this.diskSpaces = diskSpaces;
     this.tasks = tasks;
     this.surplusReplicaHolders = surplusReplicaHolders;
     this.settings = settings;
@@ -62,27 +65,31 @@ final class ChangeValidator {
     if (topologyStore.repeat(ask) || !topologyStore.hasRoomForReceipt()) {
       return false;
     }
-    long before = chart().epoch();
-    switch (objectionById(ask).orElseGet(() -> rule(ask.change(), context))) {
-      case Ended(ChangeOutcome changeOutcome) ->
-          topologyStore.file(ask, Optional.empty(), Optional.of(changeOutcome));
+    long before = topology().epoch();
+    switch (rule(ask.change(), context)) {
+      case Ended(ChangeOutcome changeOutcome) -> {
+        if (changeOutcome instanceof ChangeOutcome.Refused it && it.reason() == Reason.NO_ROOM) {
+          context.mark("refused for want of room");
+        }
+        topologyStore.file(ask, Optional.empty(), Optional.of(changeOutcome));
+      }
       case Begun(Optional<Integer> group) -> topologyStore.file(ask, group, Optional.empty());
       case Later() -> context.mark("request held up");
     }
     DrainTracker.endFinished(topologyStore);
-    return chart().epoch() > before;
+    return topology().epoch() > before;
   }
 
   private Ruling rule(TopologyChange topologyChange, Context context) {
     if (topologyChange instanceof TopologyChange.OfShard it) {
       boolean exists =
-          chart().group(it.shard()).flatMap(ReplicaGroup::share).isPresent()
+          topology().group(it.shard()).flatMap(ReplicaGroup::share).isPresent()
               || (it.shard() == ReplicaGroup.DIRECTORY
                   && !(it instanceof TopologyChange.Split
                       || it instanceof TopologyChange.SplitAgain));
       if (!exists) {
         return refusal(Reason.NO_SUCH_SHARD, it.shard());
-      } else if (chart().changing().contains(it.shard())) {
+      } else if (topology().changing().contains(it.shard())) {
         return new Later();
       }
     }
@@ -92,6 +99,7 @@ final class ChangeValidator {
       case TopologyChange.SplitAgain(int shard, int at, int child) ->
           split(group(shard), Optional.of(at), Optional.of(child));
       case TopologyChange.Move(int shard, List<Integer> to) -> move(group(shard), to);
+      case TopologyChange.Lead(int shard, int node) -> lead(group(shard), node);
       case TopologyChange.Unpin(int shard) -> pin(group(shard), false);
       case TopologyChange.Drain(int node) -> assign(node, Role.DRAINED);
       case TopologyChange.Undrain(int node) -> assign(node, Role.HOLDER);
@@ -101,20 +109,18 @@ final class ChangeValidator {
       case TopologyChange.Join join -> join(join);
       case TopologyChange.SetUser(String name, List<String> rules) -> setUser(name, rules);
       case TopologyChange.DeleteUsers(List<String> names) -> deleteUsers(names);
+      case TopologyChange.SetGuard(String pattern, boolean guarded) -> setGuard(pattern, guarded);
       case TopologyChange.Fenced fenced ->
           objectionTo(fenced)
               .map(it -> refusal(it, 0))
               .orElseGet(() -> rule(fenced.change(), context));
-      case TopologyChange.SetWitness(String location, boolean forgetsFormer) -> {
-        topologyStore.putWitness(location, forgetsFormer);
-        yield DONE;
-      }
+      case TopologyChange.SetWitness _ -> DONE;
     };
   }
 
   private Ruling split(
       ReplicaGroup parent, Optional<Integer> asked, Optional<Integer> formerChild) {
-    for (ReplicaGroup shard : chart().shards()) {
+    for (ReplicaGroup shard : topology().shards()) {
       ReplicaGroup.OwnedSlots ownedSlots = shard.share().orElseThrow();
       if (ownedSlots.parent() == parent.id()
           && asked.equals(Optional.of(ownedSlots.slots().first()))) {
@@ -143,10 +149,12 @@ final class ChangeValidator {
     members.sort(Comparator.comparing(nodeLoads::leadersOn));
     int child =
         formerChild
-            .filter(id -> chart().isFreeForChildOf(parent.id(), id))
+            .filter(id -> topology().isFreeForChildOf(parent.id(), id))
             .orElseGet(() -> newChildOf(parent.id(), formerChild.isPresent()));
-    return begin(
-        ReplicaGroup.unborn(child, members, new ReplicaGroup.Bootstrapping(parent.id(), at)));
+    var unborn =
+        ReplicaGroup.unborn(child, members, new ReplicaGroup.Bootstrapping(parent.id(), at));
+    // A recovery has to repeat a lost split, and its rows were on these disks before.
+    return formerChild.isPresent() ? begin(unborn) : beginIfItFits(unborn, members, parent);
   }
 
   /**
@@ -154,18 +162,19 @@ final class ChangeValidator {
    * earlier recovery that is itself forgotten, and so ids are then drawn by lot.
    */
   private int newChildOf(int parent, boolean standsIn) {
-    int counted = chart().nextChildOf(parent);
+    int counted = topology().nextChildOf(parent);
     if (!topologyStore.mayHaveLostSplits() && !nodeLiveness.hasStrayTableOf(counted)) {
       return counted;
     }
-    long lot = ((topologyStore.draftEras().name() + chart().epoch()) * 0x9E3779B97F4A7C15L) >>> 32;
+    long lot =
+        ((topologyStore.draftEras().name() + topology().epoch()) * 0x9E3779B97F4A7C15L) >>> 32;
     int first = standsIn ? FIRST_STAND_IN : Resharding.FIRST_UNRELATED_CHILD;
-    return chart().nextChildOf(parent, first + (int) (lot % LOTS));
+    return topology().nextChildOf(parent, first + (int) (lot % LOTS));
   }
 
   private Ruling move(ReplicaGroup replicaGroup, List<Integer> to) {
     for (int node : to) {
-      Role role = chart().member(node).map(ClusterMember::role).orElse(null);
+      Role role = topology().member(node).map(ClusterMember::role).orElse(null);
       if (role == null) {
         return refusal(Reason.NO_SUCH_NODE, node);
       } else if (role == Role.REMOVED) {
@@ -188,12 +197,42 @@ final class ChangeValidator {
       }
     }
     return nodeLiveness.mayAgree(replicaGroup.members())
-        ? begin(replicaGroup.aimedAt(to))
+        ? beginIfItFits(
+            replicaGroup.aimedAt(to), replicaGroup.aimedAt(to).newcomers(), replicaGroup)
         : refusal(Reason.SHARD_DOWN, replicaGroup.id());
   }
 
+  private Ruling lead(ReplicaGroup group, int node) {
+    if (topology().member(node).isEmpty()) {
+      return refusal(Reason.NO_SUCH_NODE, node);
+    } else if (!group.members().contains(node)) {
+      return refusal(Reason.NOT_A_MEMBER, node);
+    } else if (nodeLiveness.isDown(node)) {
+      return refusal(Reason.NODE_DOWN, node);
+    } else if (group.members().getFirst() == node) {
+      return pin(group, true);
+    }
+    return nodeLiveness.mayAgree(group.members())
+        ? begin(Balancer.handOver(group, node))
+        : refusal(Reason.SHARD_DOWN, group.id());
+  }
+
+  private Ruling beginIfItFits(
+      ReplicaGroup withTask, List<Integer> receivers, ReplicaGroup source) {
+    if (!diskSpaces.knows(receivers) || !diskSpaces.knows(source.members())) {
+      return new Later();
+    }
+    DiskSpaces.Forecast forecast = diskSpaces.after(topology());
+    for (int node : receivers) {
+      if (!forecast.fits(node, withTask)) {
+        return refusal(Reason.NO_ROOM, node);
+      }
+    }
+    return begin(withTask);
+  }
+
   private Ruling begin(ReplicaGroup withTask) {
-    if (tasks.active().size() >= settings.mostPlannedTasks(chart()) + settings.mostTasks() / 2) {
+    if (tasks.active().size() >= settings.mostPlannedTasks(topology()) + settings.mostTasks() / 2) {
       return new Later();
     }
     topologyStore.putTask(withTask);
@@ -208,7 +247,7 @@ final class ChangeValidator {
   }
 
   private Ruling assign(int node, Role role) {
-    ClusterMember clusterMember = chart().member(node).orElse(null);
+    ClusterMember clusterMember = topology().member(node).orElse(null);
     if (clusterMember == null) {
       return refusal(Reason.NO_SUCH_NODE, node);
     } else if (clusterMember.role() == Role.REMOVED && role == Role.HOLDER) {
@@ -229,12 +268,12 @@ final class ChangeValidator {
   }
 
   private Ruling remove(int node) {
-    ClusterMember clusterMember = chart().member(node).orElse(null);
+    ClusterMember clusterMember = topology().member(node).orElse(null);
     if (clusterMember == null) {
       return refusal(Reason.NO_SUCH_NODE, node);
     } else if (clusterMember.role() == Role.REMOVED) {
       return DONE;
-    } else if (clusterMember.role() == Role.HOLDER || chart().hasReplicasOn(node)) {
+    } else if (clusterMember.role() == Role.HOLDER || topology().hasReplicasOn(node)) {
       return refusal(Reason.NOT_DRAINED, node);
     }
     topologyStore.putMember(node, clusterMember.addresses(), Role.REMOVED);
@@ -243,7 +282,7 @@ final class ChangeValidator {
 
   private Ruling declareLost(List<Integer> nodes, boolean regardless, Context context) {
     for (int node : nodes) {
-      if (chart().member(node).isEmpty()) {
+      if (topology().member(node).isEmpty()) {
         return refusal(Reason.NO_SUCH_NODE, node);
       }
     }
@@ -252,7 +291,7 @@ final class ChangeValidator {
       return new Later();
     }
     // A survivor that has yet to report may keep the last copy of a shard.
-    if (chart().members().stream()
+    if (topology().members().stream()
         .map(ClusterMember::id)
         .anyMatch(
             node ->
@@ -262,41 +301,29 @@ final class ChangeValidator {
       return new Later();
     }
     topologyStore.skipEpochs();
-    for (int node : chart().remaining(nodes)) {
-      topologyStore.putMember(node, chart().member(node).orElseThrow().addresses(), Role.REMOVED);
+    for (int node : topology().remaining(nodes)) {
+      topologyStore.putMember(
+          node, topology().member(node).orElseThrow().addresses(), Role.REMOVED);
     }
     surplusReplicaHolders.recall(nodeLiveness::isUp, context);
     ReplicaGroup directory = group(ReplicaGroup.DIRECTORY);
     if (regardless && nodes.isEmpty() && directory.task().isEmpty()) {
-      topologyStore.put(directory.aimedAt(chart().remaining(directory.members())));
+      topologyStore.put(directory.aimedAt(topology().remaining(directory.members())));
     }
     return DONE;
   }
 
   private Ruling join(TopologyChange.Join join) {
-    for (ClusterMember clusterMember : chart().members()) {
+    for (ClusterMember clusterMember : topology().members()) {
       if (clusterMember.role() != Role.REMOVED
           && clusterMember.addresses().peer().equals(join.addresses().peer())) {
         return new Ended(new ChangeOutcome.Joined(clusterMember.id()));
       }
     }
-    int id = chart().members().size();
+    int id = topology().members().size();
     Role role = join.holdsShards() ? Role.HOLDER : Role.COORDINATOR_ONLY;
     topologyStore.putMember(id, join.addresses(), role);
     return new Ended(new ChangeOutcome.Joined(id));
-  }
-
-  /** See {@link FencedIds}. */
-  private Optional<Ruling> objectionById(Placement.Ask ask) {
-    if (!(ask.change() instanceof TopologyChange.OfUsers change
-        && FencedIds.isOfChange(ask.id()))) {
-      return Optional.empty();
-    }
-    return topologyStore
-        .fenceAtFirst(id -> FencedIds.isFenceOf(ask.id(), id))
-        .map(fence -> objectionTo(new TopologyChange.Fenced(fence, change)))
-        .orElse(Optional.of(Reason.FENCE_TOO_OLD))
-        .map(objection -> new Ended(FencedIds.refusalFor(objection)));
   }
 
   /** A request that changed nothing counts too, such as the deletion of a user not yet made. */
@@ -317,7 +344,7 @@ final class ChangeValidator {
   }
 
   private Ruling setUser(String name, List<String> rules) {
-    UserList after = users().with(name, rules, chart().epoch() + 1);
+    UserList after = users().with(name, rules, topology().epoch() + 1);
     if (after.isTooLarge()) {
       return refusal(Reason.TOO_MANY_USERS, UserList.MOST_BYTES);
     } else if (!after.users().equals(users().users())) {
@@ -327,7 +354,7 @@ final class ChangeValidator {
   }
 
   private Ruling deleteUsers(List<String> names) {
-    UserList after = users().without(names, chart().epoch() + 1);
+    UserList after = users().without(names, topology().epoch() + 1);
     int count = users().users().size() - after.users().size();
     if (count > 0) {
       topologyStore.putUsers(after);
@@ -335,19 +362,30 @@ final class ChangeValidator {
     return new Ended(new ChangeOutcome.UsersDeleted(count));
   }
 
+  private Ruling setGuard(String pattern, boolean guarded) {
+    var patterns = new TreeSet<>(users().guards());
+    boolean changes = guarded ? patterns.add(pattern) : patterns.remove(pattern);
+    if (patterns.size() > UserList.MOST_GUARDS) {
+      return refusal(Reason.TOO_MANY_GUARDS, UserList.MOST_GUARDS);
+    } else if (changes) {
+      topologyStore.putUsers(users().withGuards(List.copyOf(patterns), topology().epoch() + 1));
+    }
+    return DONE;
+  }
+
   private UserList users() {
-    return chart().users().orElse(UserList.NONE);
+    return topology().users().orElse(UserList.NONE);
   }
 
   private NodeLoads loads() {
-    return new NodeLoads(chart(), node -> !nodeLiveness.isDown(node), settings.replicas());
+    return new NodeLoads(topology(), node -> !nodeLiveness.isDown(node), settings.replicas());
   }
 
   private ReplicaGroup group(int id) {
-    return chart().group(id).orElseThrow();
+    return topology().group(id).orElseThrow();
   }
 
-  private Topology chart() {
+  private Topology topology() {
     return topologyStore.draft();
   }
 

@@ -14,9 +14,9 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
- * Asks other shards about the {@link LogDependency citations} of a node's restarted replicas. Each
- * of those may cite every shard, so one question serves them all, and a round has a few for each
- * shard however many replicas wait.
+ * Asks other shards about the {@link LogDependency dependencies} of a node's restarted replicas.
+ * Each of those may depend on every shard, so one question serves them all, and a round has a few
+ * for each shard however many replicas wait.
  *
  * <p>A shard is not waited for once most of its nodes have stayed silent. It cannot go on from its
  * disks without a {@link RollbackDetector}, which makes the same comparison from the other side.
@@ -41,8 +41,8 @@ final class DependencyVerifier {
   /** That of the timer, or 0 if none is set. */
   private long pauseMillis;
 
-  void await(int group, List<LogDependency> cited, Context context) {
-    awaited.put(group, cited);
+  void await(int group, List<LogDependency> dependencies, Context context) {
+    awaited.put(group, dependencies);
     if (pauseMillis != SHORTEST_PAUSE_MILLIS) {
       pause(SHORTEST_PAUSE_MILLIS, context);
     }
@@ -61,7 +61,7 @@ final class DependencyVerifier {
 
   /** Passes on what the answers show, and asks about the rest. */
   void round(Topology topology, Context context) {
-    awaited.replaceAll((group, cited) -> passOn(group, cited, topology, context));
+    awaited.replaceAll((group, dependencies) -> passOn(group, dependencies, topology, context));
     awaited.values().removeIf(List::isEmpty);
     held.clear();
     List<LogDependency> origins =
@@ -87,16 +87,16 @@ final class DependencyVerifier {
 
   /** Returns what the group still waits for. */
   private List<LogDependency> passOn(
-      int group, List<LogDependency> cited, Topology topology, Context context) {
+      int group, List<LogDependency> dependencies, Topology topology, Context context) {
     Predicate<LogDependency> isSettled = it -> isHeld(it) || isSilent(it.shard(), topology);
-    List<LogDependency> shown = cited.stream().filter(isSettled).toList();
+    List<LogDependency> shown = dependencies.stream().filter(isSettled).toList();
     if (shown.isEmpty()) {
-      return cited;
+      return dependencies;
     }
     context.send(
         Log.REPLICA.at(context.self().node(), ReplicaGroup.nameOf(group)),
         new Log.DependenciesVerified(shown));
-    return cited.stream().filter(isSettled.negate()).toList();
+    return dependencies.stream().filter(isSettled.negate()).toList();
   }
 
   private boolean isSilent(int shard, Topology topology) {
@@ -107,8 +107,8 @@ final class DependencyVerifier {
     return hosts > 0 && 2 * answered.getOrDefault(shard, Set.of()).size() <= hosts;
   }
 
-  private boolean isHeld(LogDependency cited) {
-    return held.getOrDefault(cited.shard(), List.of()).stream().anyMatch(it -> it.covers(cited));
+  private boolean isHeld(LogDependency needed) {
+    return held.getOrDefault(needed.shard(), List.of()).stream().anyMatch(it -> it.covers(needed));
   }
 
   private static void ask(LogDependency origin, Topology topology, Context context) {

@@ -3,15 +3,13 @@ package dev.piecewise.store.placement;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.contracts.placement.ClusterMember;
-import dev.piecewise.store.contracts.placement.DiskMark;
+import dev.piecewise.store.contracts.placement.Identity;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.UserList;
-import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.shard.Resharding;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -34,14 +32,14 @@ final class DirectoryLeader {
   private final PlacementSettings settings;
   private final TopologyStore topologyStore;
   private final NodeLiveness nodeLiveness;
-  private final SlowNodes slowNodes;
+  private final DiskSpaces diskSpaces;
   private final ShardWeights shardWeights;
   private final TaskMonitor tasks;
   private final SurplusReplicaHolders surplusReplicaHolders;
   private final ChangeValidator changeValidator;
   private final ReshardingExecutor reshardingExecutor;
   private final MovePlanner movePlanner;
-  private final ReportedMarks reportedMarks;
+
   private final WitnessWriter witnessWriter;
   private final UserReads userReads;
   private final UserRecall userRecall;
@@ -63,28 +61,30 @@ final class DirectoryLeader {
     this.settings = settings;
     this.topologyStore = topologyStore;
     nodeLiveness = new NodeLiveness(topologyStore, settings.patience());
+    diskSpaces = new DiskSpaces(nodeLiveness, settings.patience());
     tasks = new TaskMonitor(topologyStore, nodeLiveness, settings.patience());
     surplusReplicaHolders = new SurplusReplicaHolders(topologyStore);
     changeValidator =
-        new ChangeValidator(topologyStore, nodeLiveness, tasks, surplusReplicaHolders, settings);
-    reshardingExecutor = new ReshardingExecutor(topologyStore, nodeLiveness, tasks, settings);
-    slowNodes = new SlowNodes(settings.patience());
+        new ChangeValidator(
+            topologyStore, nodeLiveness, diskSpaces, tasks, surplusReplicaHolders, settings);
+    reshardingExecutor =
+        new ReshardingExecutor(topologyStore, nodeLiveness, diskSpaces, tasks, settings);
     shardWeights =
         new ShardWeights(LoggedObservations.byId(topologyStore.observations().weights()));
     movePlanner =
-        new MovePlanner(topologyStore, nodeLiveness, slowNodes, shardWeights, tasks, settings);
+        new MovePlanner(topologyStore, nodeLiveness, diskSpaces, shardWeights, tasks, settings);
     userReads = new UserReads(topologyStore);
     userRecall = new UserRecall(topologyStore);
-    reportedMarks = new ReportedMarks(topologyStore);
-    witnessWriter = new WitnessWriter(topologyStore, reportedMarks);
+
+    witnessWriter = new WitnessWriter(topologyStore);
   }
 
   Optional<String> witnessProblem() {
     return witnessWriter.problem();
   }
 
-  Map<Integer, Slowness> slowNodes() {
-    return slowNodes.all();
+  List<Integer> shardsAwaitingRoom() {
+    return movePlanner.awaitingRoom();
   }
 
   void begin(Context context) {
@@ -98,8 +98,7 @@ final class DirectoryLeader {
         && !userRecall.admits(new DirectoryProtocol.ForwardedRequest(ask), context)) {
       return;
     }
-    boolean needsNoWitness = isFenced || ask.change() instanceof TopologyChange.SetWitness;
-    boolean mayTake = needsNoWitness ? mayWrite() : mayChange();
+    boolean mayTake = isFenced ? mayWrite() : mayChange();
     if (mayTake && changeValidator.take(ask, context)) {
       movePlanner.heed(ask.change());
       movePlanner.plan(context);
@@ -113,6 +112,7 @@ final class DirectoryLeader {
     if (clusterMember == null || clusterMember.role() == ClusterMember.Role.REMOVED) {
       return;
     }
+    heartbeat.space().ifPresent(space -> diskSpaces.hear(heartbeat.node(), space));
     // A host with a later topology may be ready for the epochs of another history.
     boolean isAhead = heartbeat.known() > topologyStore.draft().epoch();
     long ready = isAhead ? Topology.NONE.epoch() : heartbeat.ready();
@@ -126,17 +126,8 @@ final class DirectoryLeader {
       order(context);
       witnessWriter.copy(context);
     }
-    heartbeat.mark().ifPresent(reportedMarks::hear);
-    reportedMarks.logNewStarts();
     heartbeat
         .unsure()
-        .or(heartbeat::unlogged)
-        .or(
-            () ->
-                heartbeat
-                    .mark()
-                    .filter(reportedMarks::hasOutlivedItsReplacement)
-                    .map(DiskMark::start))
         .ifPresent(incarnation -> doubt(heartbeat.node(), incarnation, heartbeat.known(), context));
     surplusReplicaHolders.hear(heartbeat, context);
     if (!clusterMember.addresses().equals(heartbeat.addresses()) && mayChange()) {
@@ -169,8 +160,8 @@ final class DirectoryLeader {
     }
   }
 
-  void hear(DirectoryProtocol.LoadReport load, Context context) {
-    slowNodes.hear(load, context);
+  void hear(DirectoryProtocol.LoadReport load) {
+    nodeLiveness.hear(load);
     shardWeights.hear(load);
   }
 
@@ -206,10 +197,6 @@ final class DirectoryLeader {
         .ifPresent(users -> context.send(UserProtocol.replicaAt(context.self().node()), users));
   }
 
-  void hear(DirectoryProtocol.ClusterVersion version) {
-    topologyStore.use(version);
-  }
-
   void hear(DirectoryProtocol.CaughtUp answer, Context context) {
     if (mayChange()) {
       reshardingExecutor.endCopy(answer.epoch(), context);
@@ -243,7 +230,7 @@ final class DirectoryLeader {
    * nothing to add. It is sent the whole topology, with the proof that it needs to give up its own.
    */
   void recall(DirectoryProtocol.FullTopology host, Context context) {
-    Topology topology = host.chart();
+    Topology topology = host.topology();
     TopologyTimelines topologyTimelines = topologyStore.draftEras();
     if (!topologyTimelines.yieldsTo(host.eras(), topology)) {
       doubt(host.node(), host.incarnation(), Topology.NONE.epoch(), context);
@@ -269,7 +256,7 @@ final class DirectoryLeader {
   void written(Context context) {
     long before = topologyStore.committed().epoch();
     TopologyTimelines erasBefore = topologyStore.committedEras();
-    LoggedMarks marksBefore = topologyStore.loggedMarks();
+
     List<DirectoryProtocol.ForwardedReply> answers = topologyStore.written();
     if (topologyStore.committed().epoch() > before
         || !topologyStore.committedEras().equals(erasBefore)) {
@@ -277,27 +264,12 @@ final class DirectoryLeader {
       order(context);
     }
     answers.forEach(answer -> TopologyStore.send(answer, context));
-    acknowledgeStarts(marksBefore, context);
+
     userReads.answerThoseDue(confirmed, context);
     spreadUnwitnessedUsers(context);
     copyToWitness(context);
-    reportedMarks.logNewStarts();
-    topologyStore.flush(context);
-  }
 
-  /** A write that holds a start's mark shows that this leader has led since that start. */
-  private void acknowledgeStarts(LoggedMarks before, Context context) {
-    var known = new TreeMap<Integer, Long>();
-    before.marks().forEach(mark -> known.put(mark.node(), mark.serial()));
-    DirectoryProtocol.TopologyUpdate news =
-        news(topologyStore.committed().epoch(), Optional.empty(), context);
-    for (DiskMark mark : topologyStore.loggedMarks().marks()) {
-      if (known.getOrDefault(mark.node(), 0L) < mark.serial()) {
-        context.send(
-            DirectoryProtocol.HOST.at(mark.node()),
-            new DirectoryProtocol.MarkOnRecord(mark.start(), Optional.of(mark), news));
-      }
-    }
+    topologyStore.flush(context);
   }
 
   private void copyToWitness(Context context) {
@@ -306,11 +278,10 @@ final class DirectoryLeader {
     }
   }
 
-  void hear(Witness.Reply reply, Context context) {
+  void hear(Identity.ToWriter reply, Context context) {
     witnessWriter.hear(reply, context);
-    reportedMarks.logNewStarts();
+
     topologyStore.flush(context);
-    settleDoubts(context);
   }
 
   void confirmed(long number, Context context) {
@@ -320,24 +291,17 @@ final class DirectoryLeader {
   }
 
   /**
-   * A node may have read a topology in the witness that is not committed yet. While there can be
-   * one, the committed topology is enough for an election, but is not fresh enough to erase by.
+   * A node may have read a topology from the witnesses that is not committed yet. While there can
+   * be one, the committed topology is not fresh enough to erase by.
    */
   private void settleDoubts(Context context) {
-    if (!witnessWriter.hasTriedOnce()) {
-      return;
-    }
     boolean isLatest = topologyStore.logged().epoch() == topologyStore.committed().epoch();
     for (int node : List.copyOf(doubts.keySet())) {
       Doubt doubt = doubts.get(node);
       if (doubt.confirmation() <= confirmed) {
         doubts.remove(node);
-        long start = doubt.incarnation();
-        Optional<Long> freshFor = isLatest ? Optional.of(start) : Optional.empty();
-        context.send(
-            DirectoryProtocol.HOST.at(node),
-            new DirectoryProtocol.MarkOnRecord(
-                start, reportedMarks.shownTo(node, start), news(doubt.known(), freshFor, context)));
+        Optional<Long> freshFor = isLatest ? Optional.of(doubt.incarnation()) : Optional.empty();
+        context.send(DirectoryProtocol.HOST.at(node), news(doubt.known(), freshFor, context));
       }
     }
   }
@@ -345,29 +309,35 @@ final class DirectoryLeader {
   void remind(Reminder reminder, Context context) {
     switch (reminder) {
       case RESEND -> order(context);
+      // Nobody hears a leader without a lease, so their silence must not count towards repairs.
       case TICK -> {
-        nodeLiveness.tick(topologyStore.draft().members().size());
-        slowNodes.tick(nodeLiveness::isDead);
-        shardWeights.tick(topologyStore.draft(), context);
-        topologyStore.put(LoggedObservations.of(nodeLiveness.silences(), shardWeights.hot()));
-        movePlanner.tick();
-        tasks.tick(context);
-        witnessWriter.tick();
-        reportedMarks.tick();
-        settleDoubts(context);
-        hailTheSilent(context);
-        spreadUnwitnessedUsers(context);
-        if (mayChange()) {
-          reshardingExecutor.giveUpOnTheDead(context);
-          movePlanner.plan(context);
-        }
-        reportedMarks.log();
-        topologyStore.flush(context);
-        if (topologyStore.isIdle()) {
-          copyToWitness(context);
+        if (!context.lacksLease()) {
+          tick(context);
         }
         context.setTimer(Reminder.TICK, settings.tick());
       }
+    }
+  }
+
+  private void tick(Context context) {
+    nodeLiveness.tick(topologyStore.draft().members().size());
+    shardWeights.tick(topologyStore.draft(), context);
+    topologyStore.put(LoggedObservations.of(nodeLiveness.silences(), shardWeights.hot()));
+    movePlanner.tick();
+    tasks.tick(context);
+    witnessWriter.tick();
+
+    hailTheSilent(context);
+    spreadUnwitnessedUsers(context);
+    if (mayChange()) {
+      reshardingExecutor.giveUpOnTheDead(context);
+      movePlanner.plan(context);
+      movePlanner.callOffNeedlessRepairs(context);
+    }
+
+    topologyStore.flush(context);
+    if (topologyStore.isIdle()) {
+      copyToWitness(context);
     }
   }
 

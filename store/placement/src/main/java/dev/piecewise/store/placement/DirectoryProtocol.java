@@ -7,7 +7,6 @@ import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.contracts.placement.ClusterMember;
-import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
@@ -40,8 +39,7 @@ public final class DirectoryProtocol {
    * @param ready it durably knows this epoch, and runs every replica that it was given up to there
    * @param unsure its incarnation, until it has had news that was proven fresh
    * @param kept the shards of which it keeps a surplus replica until it hears {@link ShardServing}
-   * @param mark its last durable one, once it has compared its disk with a {@link MarkOnRecord}
-   * @param unlogged its incarnation, until it has heard that the directory has logged that start
+   * @param space the latest that its node has measured
    */
   public record Heartbeat(
       int node,
@@ -50,8 +48,7 @@ public final class DirectoryProtocol {
       long ready,
       Optional<Long> unsure,
       List<Integer> kept,
-      Optional<DiskMark> mark,
-      Optional<Long> unlogged)
+      Optional<DiskSpace> space)
       implements ToDirectory {
     public Heartbeat {
       kept = List.copyOf(kept);
@@ -71,11 +68,10 @@ public final class DirectoryProtocol {
   /**
    * How a node has fared over about one tick. Its host passes this on.
    *
-   * @param stalledPercent for how much of that time its process could not run
-   * @param syncMillis how long its quickest sync took
+   * @param isSlow see {@link HealthMonitor}
    * @param shards those that it has led
    */
-  public record LoadReport(int node, int stalledPercent, int syncMillis, List<ShardLoad> shards)
+  public record LoadReport(int node, boolean isSlow, List<ShardLoad> shards)
       implements ToNodeAgent, ToDirectory {
     public LoadReport {
       shards = List.copyOf(shards);
@@ -84,13 +80,28 @@ public final class DirectoryProtocol {
 
   public record ShardLoad(int shard, long requests) {}
 
+  /**
+   * The room on a node's disk. Its host passes this on with each {@link Heartbeat}.
+   *
+   * @param spareBytes what is free beyond its reserve and its merges. Below 0 it is full
+   * @param marginBytes how many of those a new replica must leave
+   */
+  public record DiskSpace(long spareBytes, long marginBytes, List<TableSize> tables)
+      implements ToNodeAgent {
+    public DiskSpace {
+      tables = List.copyOf(tables);
+    }
+  }
+
+  public record TableSize(int group, long bytes) {}
+
   public record ForwardedRequest(Placement.Ask ask) implements ToDirectory {}
 
   /**
    * The whole topology of a host that has had older {@link TopologyUpdate}, or news of another
    * timeline.
    */
-  public record FullTopology(int node, long incarnation, Topology chart, TopologyTimelines eras)
+  public record FullTopology(int node, long incarnation, Topology topology, TopologyTimelines eras)
       implements ToDirectory {}
 
   /** From its own supervisor: the origins of the directory's log, which this replica now leads. */
@@ -127,22 +138,13 @@ public final class DirectoryProtocol {
     }
   }
 
-  /**
-   * For a start of a node that has said it is unsure or unlogged, from a leader that has led since.
-   *
-   * @param mark the node's last. It is one of that start only once the directory has logged it
-   * @param news has every topology that had been acted on when the node started
-   */
-  public record MarkOnRecord(long start, Optional<DiskMark> mark, TopologyUpdate news)
-      implements ToNodeAgent {}
-
   /** From a host that gets no answer from the directory. */
   public record TopologyQuery(int node, long known) implements ToNodeAgent {}
 
   /** Answers a {@link TopologyQuery} with all that the node knows beyond it. */
   public record TopologyReply(int node, TopologyUpdate news) implements ToNodeAgent {}
 
-  /** From a host, for the replica of the cited shard. See {@code Log.Corroborate}. */
+  /** From a host, for the replica of the shard that is depended on. See {@code Log.Corroborate}. */
   public record VerifyDependency(LogDependency origin, int node) implements ToNodeAgent {}
 
   /** The answer of that shard's member on a node. */
@@ -176,7 +178,7 @@ public final class DirectoryProtocol {
       List<Integer> against,
       boolean trusted,
       long term,
-      boolean reigning,
+      boolean leading,
       int shard,
       int node,
       long round)
@@ -187,14 +189,20 @@ public final class DirectoryProtocol {
   }
 
   /**
-   * From an operator, when neither the directory nor the witness can be reached: this node's disk
-   * and topology are the latest. It holds only for the start and the topology that were looked at.
+   * From an operator, when the witnesses cannot vouch for them: this node's disk and topology are
+   * the latest. It holds only for the start and the topology that were looked at.
+   *
+   * @param absent the nodes that do not answer, for which no group is to wait
    */
-  public record Resume(long start, long epoch) implements ToNodeAgent {}
+  public record Resume(long start, long epoch, List<Integer> absent) implements ToNodeAgent {
+    public Resume {
+      absent = List.copyOf(absent);
+    }
+  }
 
   /**
-   * From a recovery, which has chosen this node's topology: go on without the record. A disk that
-   * has not been compared with it is taken to have gone back.
+   * From a recovery, which has chosen this node's topology: go on from it. A disk for which the
+   * witnesses do not vouch is taken to have gone back.
    */
   public record Distrust() implements ToNodeAgent {}
 
@@ -232,16 +240,6 @@ public final class DirectoryProtocol {
 
   /** That leader's answer, which its host passes on. */
   public record CaughtUp(long epoch) implements ToNodeAgent, ToDirectory {}
-
-  /** The version that a node may use. Its host passes it on while the node leads the directory. */
-  public record ClusterVersion(int number) implements ToNodeAgent, ToDirectory {
-    public static final ClusterVersion FIRST = new ClusterVersion(1);
-    public static final ClusterVersion STAGED_MOVES = new ClusterVersion(2);
-
-    boolean stagesMoves() {
-      return number >= STAGED_MOVES.number;
-    }
-  }
 
   /**
    * Shows that a shard's leader and a newcomer of its move reach each other. Each host passes it to

@@ -19,15 +19,21 @@ public final class DirectoryRows {
 
   static final Bytes ROLLED_BACK = Bytes.of("old replicas");
 
-  /** A node's {@link MarkHistory}, and in the directory's table the {@link LoggedMarks}. */
-  public static final Bytes MARKS = Bytes.of("disk marks");
+  /** Whether the last verdict has left the disk in doubt. Absent until the first. */
+  static final Bytes IN_DOUBT = Bytes.of("in doubt");
+
+  /** A node's {@link MarkHistory}. */
+  static final Bytes MARKS = Bytes.of("disk marks");
+
+  /** The place in which a node's disk was last found current, or empty. */
+  static final Bytes PLACE = Bytes.of("place");
 
   static final Bytes UNWITNESSED = Bytes.of("unwitnessed");
 
-  /** The position of the directory's next record in the witness. */
+  /** The position of the directory's next record on the witnesses. */
   static final Bytes POSITION = Bytes.of("position");
 
-  /** On a founder's disk until its first mark. */
+  /** Until the first verdict: true on a founder's disk, and false on one that was empty. */
   static final Bytes UNUSED = Bytes.of("unused");
 
   static final Bytes OBSERVATIONS = Bytes.of("observations");
@@ -41,7 +47,7 @@ public final class DirectoryRows {
 
   private DirectoryRows() {}
 
-  static List<Disk.Put> of(Topology topology) {
+  public static List<Disk.Put> of(Topology topology) {
     var rows = new ArrayList<Disk.Put>();
     topology
         .members()
@@ -79,7 +85,7 @@ public final class DirectoryRows {
   }
 
   /** A topology, overlaid with the entries among some rows. */
-  public static Topology chartIn(List<Disk.Row> rows, Topology base) {
+  public static Topology topologyIn(List<Disk.Row> rows, Topology base) {
     List<ClusterMember> members = valuesIn(rows, ClusterMember.class);
     List<ReplicaGroup> groups = valuesIn(rows, ReplicaGroup.class);
     Optional<ClusterSettings> settings = valuesIn(rows, ClusterSettings.class).stream().findAny();

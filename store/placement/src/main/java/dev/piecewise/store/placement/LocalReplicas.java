@@ -45,8 +45,11 @@ final class LocalReplicas {
 
   private final TreeSet<Integer> doubted = new TreeSet<>();
 
-  /** See {@link DirectoryGuestDetector}. */
-  private Optional<Integer> deadDirectoryGuest = Optional.empty();
+  /** The running ones that have been told since when the disk has lost nothing. */
+  private final TreeSet<Integer> toldOfTrust = new TreeSet<>();
+
+  /** See {@link DirectoryJoinerDetector}. */
+  private Optional<Integer> deadDirectoryJoiner = Optional.empty();
 
   /** Those that it should lead come first, so that they are dealt evenly to its threads. */
   static List<Integer> wantedOn(int node, Topology topology) {
@@ -81,7 +84,7 @@ final class LocalReplicas {
     found.addAll(held);
   }
 
-  /** The row to store along with the first mark after an old disk. */
+  /** The row to store along with the verdict that the disk is old. */
   Disk.Put markRolledBack() {
     rolledBack.addAll(found);
     return rolledBackRow();
@@ -102,6 +105,23 @@ final class LocalReplicas {
     for (int group : staying()) {
       if (isInDoubt ? doubted.add(group) : doubted.remove(group)) {
         context.send(tenant(group, context), new ReplicaLifecycle.DiskInDoubt(isInDoubt));
+      }
+    }
+  }
+
+  void tellOfTrust(long since, Context context) {
+    for (int group : staying()) {
+      if (toldOfTrust.add(group)) {
+        context.send(tenant(group, context), new ReplicaLifecycle.TrustSince(since));
+      }
+    }
+  }
+
+  /** Passes an operator's word on, but to none whose disk is known to have gone back. */
+  void vouch(List<Integer> absent, Context context) {
+    for (int group : staying()) {
+      if (!rolledBack.contains(group)) {
+        context.send(tenant(group, context), new ReplicaLifecycle.DiskVouched(absent));
       }
     }
   }
@@ -180,19 +200,19 @@ final class LocalReplicas {
     }
   }
 
-  Optional<Integer> deadDirectoryGuest() {
-    return deadDirectoryGuest;
+  Optional<Integer> deadDirectoryJoiner() {
+    return deadDirectoryJoiner;
   }
 
   /** Takes effect when the directory's replica is next listed. */
-  void setDeadDirectoryGuest(Optional<Integer> guest) {
-    deadDirectoryGuest = guest;
+  void setDeadDirectoryJoiner(Optional<Integer> joiner) {
+    deadDirectoryJoiner = joiner;
   }
 
   private ReplicaLifecycle.ListedInTopology listingOf(ReplicaGroup group, Topology topology) {
     var electors = new ArrayList<>(topology.remaining(group.electors()));
     if (group.id() == ReplicaGroup.DIRECTORY) {
-      electors.removeAll(deadDirectoryGuest.stream().toList());
+      electors.removeAll(deadDirectoryJoiner.stream().toList());
     }
     return new ReplicaLifecycle.ListedInTopology(
         group.membersEpoch(), electors, group.departures());
@@ -242,6 +262,7 @@ final class LocalReplicas {
     Require.ofSender(leaving.remove(group), "a tenant leaves only when it is told to");
     running.remove(group);
     listed.remove(group);
+    toldOfTrust.remove(group);
     superseded.remove(group);
     found.remove(group);
     forgetRollback(group, context);

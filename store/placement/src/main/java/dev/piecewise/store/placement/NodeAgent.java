@@ -13,11 +13,11 @@ import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.DiskVerdict;
+import dev.piecewise.store.contracts.placement.Identity;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.contracts.placement.Topology;
-import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
@@ -46,13 +46,13 @@ import java.util.function.IntFunction;
  * node has passed its {@link RestartCheck}.
  *
  * <p>No node of another generation reaches this one. But disks may go back unnoticed, together with
- * the witness or without one, and a disk of the history that they gave up may turn up later. {@link
+ * the witnesses, and a disk of the history that they gave up may turn up later. {@link
  * TopologyTimelines} keep its topology from spreading, and the directory then has it replaced.
  */
 public final class NodeAgent implements Machine<Object> {
   /** What a host serves, the main interface first. */
   public static final List<Interface<?>> INTERFACES =
-      List.of(Placement.DESK, DirectoryProtocol.HOST, ReplicaLifecycle.LANDLORD, Witness.CLIENT);
+      List.of(Placement.DESK, DirectoryProtocol.HOST, ReplicaLifecycle.LANDLORD, Identity.AGENT);
 
   /**
    * What a host is told when its node starts.
@@ -61,6 +61,7 @@ public final class NodeAgent implements Machine<Object> {
    * @param place names its folder and its address, which a copy of its disk does not keep
    * @param readers the node's coordinators
    * @param tables the groups of which the node has ever stored a table
+   * @param earlierEnd counts only at the first start on a folder of release 0.2.0 or earlier
    */
   public record Setting(
       Topology seed,
@@ -69,18 +70,7 @@ public final class NodeAgent implements Machine<Object> {
       List<Ref<ShardMap>> readers,
       List<Ref<Topology>> watchers,
       List<Integer> tables,
-      RestartRules restartRules) {
-    /** For a node on which no real time passes. */
-    public Setting(
-        Topology seed,
-        long place,
-        ClusterMember.Addresses addresses,
-        List<Ref<ShardMap>> readers,
-        List<Ref<Topology>> watchers,
-        List<Integer> tables) {
-      this(seed, place, addresses, readers, watchers, tables, RestartRules.UNTIMED);
-    }
-  }
+      MarkHistory.End earlierEnd) {}
 
   /**
    * For operators.
@@ -89,20 +79,16 @@ public final class NodeAgent implements Machine<Object> {
    * @param sure whether the directory has served since its start
    * @param groups those that it has a replica of and should
    * @param start the name of this start, for {@link DirectoryProtocol.Resume}
-   * @param witness where it takes the witness to be
-   * @param witnessProblem why it has not been able to use that, while it waits
-   * @param unrecorded whether that one lacks its marks, or its disk the topology that names it
+   * @param problem why it is not informed, if the witnesses' topology is the cause
    */
   public record Status(
-      Topology chart,
+      Topology topology,
       boolean informed,
       boolean sure,
       List<Integer> groups,
       DiskVerdict disk,
       long start,
-      String witness,
-      Optional<String> witnessProblem,
-      boolean unrecorded) {}
+      Optional<String> problem) {}
 
   private record Tick() {}
 
@@ -115,12 +101,17 @@ public final class NodeAgent implements Machine<Object> {
   private final LocalReplicas localReplicas = new LocalReplicas();
   private final DependencyVerifier dependencyVerifier = new DependencyVerifier();
   private final RollbackDetector rollbackDetector = new RollbackDetector();
-  private final DirectoryGuestDetector guestDetector = new DirectoryGuestDetector();
+  private final DirectoryJoinerDetector joinerDetector = new DirectoryJoinerDetector();
 
   private Topology topology = Topology.NONE;
   private long durable = Topology.NONE.epoch();
   private long ready = Topology.NONE.epoch();
   private TopologyTimelines topologyTimelines = TopologyTimelines.NONE;
+  private Optional<DirectoryProtocol.DiskSpace> space = Optional.empty();
+
+  /** It waits for the next heartbeat, so that the directory's leader gets one packet for both. */
+  private Optional<DirectoryProtocol.LoadReport> unsentLoad = Optional.empty();
+
   private boolean sure;
   private long start;
 
@@ -129,7 +120,6 @@ public final class NodeAgent implements Machine<Object> {
    */
   private boolean replaced;
 
-  private DiskMarks diskMarks;
   private RestartCheck restartCheck;
 
   /** The epoch of its topology when it passed that check. */
@@ -141,32 +131,18 @@ public final class NodeAgent implements Machine<Object> {
   /** The one that was reported to at the last tick. */
   private int reportedTo = DirectoryProtocol.HEARSAY;
 
-  private DirectoryProtocol.ClusterVersion version;
-
   public NodeAgent(Setting setting, PlacementSettings settings) {
-    this(setting, settings, DirectoryProtocol.ClusterVersion.FIRST);
-  }
 
-  private NodeAgent(
-      Setting setting, PlacementSettings settings, DirectoryProtocol.ClusterVersion version) {
     this.setting = setting;
     this.settings = settings;
-    this.version = version;
   }
 
   /** Takes the setting anew at each start. */
   public static Blueprint blueprint(
       IntFunction<Setting> settingOfNode, PlacementSettings settings) {
-    return blueprint(settingOfNode, settings, DirectoryProtocol.ClusterVersion.FIRST);
-  }
 
-  /** The same for hosts that need not be told of this version. */
-  public static Blueprint blueprint(
-      IntFunction<Setting> settingOfNode,
-      PlacementSettings settings,
-      DirectoryProtocol.ClusterVersion version) {
     return new Blueprint(
-        INTERFACES, self -> new NodeAgent(settingOfNode.apply(self.node()), settings, version));
+        INTERFACES, self -> new NodeAgent(settingOfNode.apply(self.node()), settings));
   }
 
   /** The disk of a node's host in a new cluster. */
@@ -179,69 +155,33 @@ public final class NodeAgent implements Machine<Object> {
   }
 
   public Status status() {
-    if (restartCheck == null) {
-      return new Status(
-          topology,
-          false,
-          false,
-          List.of(),
-          DiskVerdict.WAITING,
-          start,
-          Witness.NONE,
-          Optional.empty(),
-          false);
-    }
-    DiskVerdict verdict = diskMarks.verdict();
     return new Status(
         topology,
         ready >= passedAt,
         sure,
         localReplicas.staying(),
-        verdict == DiskVerdict.CURRENT && !hasPassed() ? DiskVerdict.WAITING : verdict,
+        restartCheck == null ? DiskVerdict.WAITING : restartCheck.verdict(),
         start,
-        restartCheck.witness(topology),
-        restartCheck.problem(),
-        restartCheck.isUnrecorded(topology) || durable < topology.epoch());
+        Optional.ofNullable(restartCheck).flatMap(RestartCheck::problem));
   }
 
-  /** See {@link RestartCheck#mustRestart}. */
-  public boolean mustRestart() {
-    return restartCheck != null && restartCheck.mustRestart();
-  }
-
-  /** See {@link RestartCheck#lacksOnlyProofOfDisk}. */
+  /** Whether it lacks only what leaders make up for, by bringing all its replicas up to date. */
   public boolean lacksOnlyProofOfDisk() {
-    return restartCheck != null && restartCheck.lacksOnlyProofOfDisk();
-  }
-
-  /** Empty until the machine has started. */
-  public Optional<MarkHistory> markHistory() {
-    return Optional.ofNullable(diskMarks).map(DiskMarks::history);
-  }
-
-  /** Whether it has got through its {@link RestartCheck} unaware of this start of its node. */
-  public boolean hasOverlooked(long serial) {
-    return (hasPassed() || lacksOnlyProofOfDisk()) && diskMarks.hasMissed(serial);
+    return restartCheck != null && restartCheck.mayElectAsALostLog();
   }
 
   @Override
   public void start(Context context) {
     List<Disk.Row> rows = context.disk().scan(Bytes.EMPTY, Table.END, Integer.MAX_VALUE);
     start = context.incarnation();
-    topology = DirectoryRows.chartIn(rows, topology);
+    topology = DirectoryRows.topologyIn(rows, topology);
     topologyTimelines = DirectoryRows.erasIn(rows);
     durable = topology.epoch();
     localReplicas.recover(context);
-    diskMarks = new DiskMarks(localReplicas, setting.place(), rows.isEmpty(), context);
-    restartCheck =
-        new RestartCheck(
-            diskMarks, setting.seed().witness(), settings.directoryTicks(), setting.restartRules());
+    restartCheck = new RestartCheck(localReplicas, setting, rows.isEmpty(), topology, context);
     if (!topology.equals(Topology.NONE)) {
       settle(context);
       publish(context);
-    }
-    if (context.disk().get(DirectoryRows.UNUSED) != null) {
-      restartCheck.beginAsFounder(topology, context);
     }
     report(context);
     tellRemovedNodes(context);
@@ -255,26 +195,17 @@ public final class NodeAgent implements Machine<Object> {
     }
     switch (message) {
       case DirectoryProtocol.TopologyUpdate topologyUpdate -> hear(topologyUpdate, context);
-      case DirectoryProtocol.MarkOnRecord(long asker, var mark, var news) -> {
-        boolean caughtUp = hear(news, context);
-        if (asker == start && !replaced) {
-          boolean wasReporting = restartCheck.markToReport().isPresent();
-          restartCheck.hearDirectory(mark, caughtUp, context);
-          restartCheck.lookAtTheWitness(topology, context);
-          settle(context);
-          if (!wasReporting && restartCheck.markToReport().isPresent()) {
-            report(context);
-          }
-        }
-      }
-      case Witness.Reply reply -> {
+      case Identity.ToAgent answer -> {
         restartCheck
-            .hearWitness(reply, topology, context)
+            .hear(answer, topology, context)
             .ifPresent(changes -> adopt(changes, topologyTimelines, context));
+        restartCheck
+            .removalOf(context.self().node(), topology)
+            .ifPresent(it -> setting.watchers().forEach(watcher -> context.send(watcher, it)));
         settle(context);
       }
       case DirectoryProtocol.TopologyReply reply -> {
-        guestDetector.hear(reply.node());
+        joinerDetector.hear(reply.node());
         hear(reply.news(), context);
       }
       case DirectoryProtocol.TopologyQuery(int node, long known) -> {
@@ -284,15 +215,16 @@ public final class NodeAgent implements Machine<Object> {
           askForTopology(node, context);
         }
       }
-      case DirectoryProtocol.Resume(long seen, long epoch) -> {
-        if (seen == start && epoch <= topology.epoch()) {
-          resume(context);
+      case DirectoryProtocol.Resume(long seen, long epoch, List<Integer> absent) -> {
+        if (seen == start && epoch <= topology.epoch() && !topology.equals(Topology.NONE)) {
+          restartCheck.resume(absent, context);
+          settle(context);
         }
       }
       case DirectoryProtocol.Distrust() -> {
         if (!topology.equals(Topology.NONE)) {
-          diskMarks.distrust(context);
-          resume(context);
+          restartCheck.distrust(context);
+          settle(context);
         }
       }
       case DirectoryProtocol.NodesLost(List<Integer> nodes) ->
@@ -311,14 +243,18 @@ public final class NodeAgent implements Machine<Object> {
           localReplicas.openDirectory(context);
       case DirectoryProtocol.RestoreTopology(Topology founding, List<Disk.Row> rows)
           when topology.equals(Topology.NONE) ->
-          adopt(DirectoryRows.chartIn(rows, founding), DirectoryRows.erasIn(rows), context);
+          adopt(DirectoryRows.topologyIn(rows, founding), DirectoryRows.erasIn(rows), context);
       case DirectoryProtocol.ReplaceDirectory _,
           DirectoryProtocol.OpenDirectory _,
           DirectoryProtocol.RestoreTopology _ -> {}
-      case DirectoryProtocol.ClusterVersion raised -> version = raised;
+
       case DirectoryProtocol.CatchUp request -> localReplicas.passOn(request, topology, context);
       case DirectoryProtocol.CaughtUp answer -> tell(answer, context);
-      case DirectoryProtocol.LoadReport load -> tell(load, context);
+      case DirectoryProtocol.DiskSpace measured -> space = Optional.of(measured);
+      case DirectoryProtocol.LoadReport load -> {
+        reportLoad(context);
+        unsentLoad = Optional.of(load);
+      }
       case Placement.Ask ask -> tell(new DirectoryProtocol.ForwardedRequest(ask), context);
       case DirectoryProtocol.ReachabilityProbe reachabilityProbe
           when reachabilityProbe.route().isEmpty() ->
@@ -336,8 +272,8 @@ public final class NodeAgent implements Machine<Object> {
           localReplicas.forgetRollback(group, context);
       case ReplicaLifecycle.HistoryDiverged(int group) ->
           localReplicas.dismiss(group, true, context);
-      case ReplicaLifecycle.DependenciesUnverified(int group, List<LogDependency> cited) ->
-          dependencyVerifier.await(group, cited, context);
+      case ReplicaLifecycle.DependenciesUnverified(int group, List<LogDependency> dependencies) ->
+          dependencyVerifier.await(group, dependencies, context);
       case DirectoryProtocol.HeldPosition(LogDependency place, int node) ->
           dependencyVerifier.hear(place, node, topology);
       case DirectoryProtocol.VerifyDependency(LogDependency origin, int node) -> {
@@ -381,7 +317,7 @@ public final class NodeAgent implements Machine<Object> {
   public void remind(Object reminder, Context context) {
     switch (reminder) {
       case Replaced() -> setting.watchers().forEach(watcher -> context.send(watcher, topology));
-      case Stored _, Tick _, DiskMarks.Synced _ when replaced -> {}
+      case Stored _, Tick _, RestartCheck.Stored _ when replaced -> {}
       case DependencyVerifier.Round() -> dependencyVerifier.round(topology, context);
       case RollbackDetector.Count() -> rollbackDetector.count(topology, context);
       case Stored(long epoch) -> {
@@ -389,37 +325,33 @@ public final class NodeAgent implements Machine<Object> {
         settle(context);
         report(context);
       }
-      case DiskMarks.Synced synced -> {
-        diskMarks.onSynced(synced);
-        restartCheck.onMarkSynced(topology, context);
-        if (!hasPassed()) {
-          settle(context);
-        }
+      case RestartCheck.Stored() -> {
+        restartCheck.onStored(context);
+        settle(context);
         report(context);
       }
       case Tick() -> {
         reportedTo = leader;
         leader = DirectoryProtocol.HEARSAY;
-        if (!diskMarks.advance(context)) {
-          report(context);
-        }
+        restartCheck.tick(topology).ifPresent(it -> adopt(it, topologyTimelines, context));
+        report(context);
+        reportLoad(context);
         tellRemovedNodes(context);
-        restartCheck.tick(topology, context);
+
         if (directory().contains(context.self().node())) {
-          restartCheck.watchDirectory(reportedTo == DirectoryProtocol.HEARSAY, topology, context);
+          restartCheck.watchDirectory(reportedTo == DirectoryProtocol.HEARSAY, context);
         }
         if (reportedTo == DirectoryProtocol.HEARSAY) {
           askAround(context);
         }
-        watchDirectoryGuest(context);
+        watchDirectoryJoiner(context);
         context.setTimer(reminder, settings.tick());
       }
       default -> Machine.super.remind(reminder, context);
     }
   }
 
-  /** Returns whether its topology is now at least as recent as the news. */
-  private boolean hear(DirectoryProtocol.TopologyUpdate topologyUpdate, Context context) {
+  private void hear(DirectoryProtocol.TopologyUpdate topologyUpdate, Context context) {
     boolean isFresh = topologyUpdate.freshFor().equals(Optional.of(context.incarnation()));
     boolean overrules =
         isFresh
@@ -440,7 +372,7 @@ public final class NodeAgent implements Machine<Object> {
         adopt(changes, topologyUpdate.eras(), context);
       } else if (overrules) {
         replace(topologyUpdate, context);
-        return false;
+        return;
       }
     }
     int self = context.self().node();
@@ -457,6 +389,7 @@ public final class NodeAgent implements Machine<Object> {
                 || topology.fingerprint() == topologyUpdate.fingerprint());
     if (!sure && caughtUp && isFresh) {
       sure = true;
+      restartCheck.onSure(context);
       settle(context);
     }
     if (topologyUpdate.leader() != DirectoryProtocol.HEARSAY) {
@@ -472,15 +405,6 @@ public final class NodeAgent implements Machine<Object> {
         reportedTo = leader;
         report(context);
       }
-    }
-    return caughtUp;
-  }
-
-  private void resume(Context context) {
-    if (!restartCheck.hasPassed() && !topology.equals(Topology.NONE)) {
-      context.mark("resumed by an operator");
-      restartCheck.resume(context);
-      settle(context);
     }
   }
 
@@ -532,15 +456,17 @@ public final class NodeAgent implements Machine<Object> {
     if (localReplicas.admit(topology, context)) {
       ready = durable;
     }
-    localReplicas.setDeadDirectoryGuest(guestDetector.deadIn(topology, context.self().node()));
+    localReplicas.setDeadDirectoryJoiner(joinerDetector.deadIn(topology, context.self().node()));
     localReplicas.tellOfRollback(context);
+    restartCheck.trustSince().ifPresent(since -> localReplicas.tellOfTrust(since, context));
+    restartCheck.onTopology(topology);
     if (!hasPassed() && restartCheck.hasPassed()) {
       passedAt = topology.epoch();
     }
     if (hasPassed() || restartCheck.mayElectAsALostLog()) {
       localReplicas.tellOfDoubt(!hasPassed(), context);
       localReplicas.list(topology, _ -> true, context);
-    } else if (restartCheck.mayElectOnlyTheDirectory()) {
+    } else if (restartCheck.mayElectOnlyTheDirectory(topology)) {
       localReplicas.list(topology, group -> group == ReplicaGroup.DIRECTORY, context);
     }
     if (sure) {
@@ -562,21 +488,17 @@ public final class NodeAgent implements Machine<Object> {
     }
     Optional<Long> unsure = sure ? Optional.empty() : Optional.of(context.incarnation());
     int self = context.self().node();
-    if (reportedTo == self && !version.equals(DirectoryProtocol.ClusterVersion.FIRST)) {
-      tell(version, context);
-    }
+
     List<Integer> kept = localReplicas.kept(topology, self);
     tell(
         new DirectoryProtocol.Heartbeat(
-            self,
-            setting.addresses(),
-            topology.epoch(),
-            ready,
-            unsure,
-            kept,
-            restartCheck.markToReport(),
-            restartCheck.isLogged() ? Optional.empty() : Optional.of(start)),
+            self, setting.addresses(), topology.epoch(), ready, unsure, kept, space),
         context);
+  }
+
+  private void reportLoad(Context context) {
+    unsentLoad.ifPresent(load -> tell(load, context));
+    unsentLoad = Optional.empty();
   }
 
   /**
@@ -591,11 +513,11 @@ public final class NodeAgent implements Machine<Object> {
     }
   }
 
-  private void watchDirectoryGuest(Context context) {
+  private void watchDirectoryJoiner(Context context) {
     int self = context.self().node();
-    guestDetector.tick(reportedTo == DirectoryProtocol.HEARSAY, topology, self);
-    guestDetector.suspect().ifPresent(guest -> askForTopology(guest, context));
-    if (!guestDetector.deadIn(topology, self).equals(localReplicas.deadDirectoryGuest())) {
+    joinerDetector.tick(reportedTo == DirectoryProtocol.HEARSAY, topology, self);
+    joinerDetector.suspect().ifPresent(joiner -> askForTopology(joiner, context));
+    if (!joinerDetector.deadIn(topology, self).equals(localReplicas.deadDirectoryJoiner())) {
       settle(context);
     }
   }
@@ -619,15 +541,10 @@ public final class NodeAgent implements Machine<Object> {
     return Math.max(topology.members().size(), setting.seed().members().size());
   }
 
-  /** A topology from before there were witnesses names none, and an empty node knows of none. */
   private DirectoryProtocol.TopologyUpdate hearsay(long known) {
-    Topology told =
-        topology.equals(Topology.NONE)
-            ? topology
-            : topology.withFoundingWitness(setting.seed().witness());
     return new DirectoryProtocol.TopologyUpdate(
         topology.fingerprint(),
-        told.since(known),
+        topology.since(known),
         DirectoryProtocol.HEARSAY,
         Optional.empty(),
         topologyTimelines);

@@ -28,6 +28,9 @@ final class NodeLiveness {
   /** The groups of which some host has a table, though its topology lacked them. */
   private final TreeSet<Integer> strayTables = new TreeSet<>();
 
+  /** The nodes whose last reports said so. */
+  private final TreeSet<Integer> slow = new TreeSet<>();
+
   NodeLiveness(TopologyStore topologyStore, PlacementSettings.Patience patience) {
     this.topologyStore = topologyStore;
     this.patience = patience;
@@ -48,6 +51,18 @@ final class NodeLiveness {
       earlierSilence.remove(node);
     }
     return readier;
+  }
+
+  void hear(DirectoryProtocol.LoadReport load) {
+    if (load.isSlow()) {
+      slow.add(load.node());
+    } else {
+      slow.remove(load.node());
+    }
+  }
+
+  boolean isSlow(int node) {
+    return slow.contains(node);
   }
 
   void noteTablesOf(List<Integer> groups) {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 
 /**
@@ -31,6 +32,12 @@ final class NodeLoads {
   /** Whether a free node can take a replica now. */
   private final IntPredicate hasRoom;
 
+  /** Whether a node's disk has the bytes for a replica of a group. */
+  private final BiPredicate<Integer, ReplicaGroup> fits;
+
+  /** The group for which a spare is sought, or null if its size does not count. */
+  private final ReplicaGroup arriving;
+
   /** The nodes that may take a replica, the emptiest first, and among those the coolest. */
   private final List<Integer> free;
 
@@ -43,6 +50,8 @@ final class NodeLoads {
   NodeLoads(
       Topology topology, IntPredicate usable, int wantedReplicas, Map<Integer, Integer> hotShards) {
     hasRoom = _ -> true;
+    fits = (_, _) -> true;
+    arriving = null;
     this.topology = topology;
     int nodes = topology.members().size();
     replicas = new int[nodes];
@@ -82,19 +91,27 @@ final class NodeLoads {
             .toList();
   }
 
-  private NodeLoads(NodeLoads all, IntPredicate usable, IntPredicate hasRoom) {
+  private NodeLoads(
+      NodeLoads all,
+      List<Integer> free,
+      IntPredicate hasRoom,
+      BiPredicate<Integer, ReplicaGroup> fits,
+      ReplicaGroup arriving) {
+    this.free = free;
     this.hasRoom = hasRoom;
+    this.fits = fits;
+    this.arriving = arriving;
     hotLeaders = all.hotLeaders;
     topology = all.topology;
     replicas = all.replicas;
     leaders = all.leaders;
     groupSize = all.groupSize;
-    free = all.free.stream().filter(usable::test).toList();
   }
 
   /** The same loads, with fewer nodes free. */
   NodeLoads only(IntPredicate usable) {
-    return new NodeLoads(this, usable, hasRoom);
+    return new NodeLoads(
+        this, free.stream().filter(usable::test).toList(), hasRoom, fits, arriving);
   }
 
   /**
@@ -102,7 +119,18 @@ final class NodeLoads {
    * zone.
    */
   NodeLoads withRoomOn(IntPredicate nodes) {
-    return new NodeLoads(this, _ -> true, hasRoom.and(nodes));
+    return new NodeLoads(this, free, hasRoom.and(nodes), fits, arriving);
+  }
+
+  /**
+   * The same loads, where a node is no spare {@linkplain #forReplicaOf for a replica} unless so.
+   */
+  NodeLoads fitting(BiPredicate<Integer, ReplicaGroup> condition) {
+    return new NodeLoads(this, free, hasRoom, condition, arriving);
+  }
+
+  NodeLoads forReplicaOf(ReplicaGroup group) {
+    return new NodeLoads(this, free, hasRoom, fits, group);
   }
 
   /** How many members each group should have. */
@@ -132,25 +160,22 @@ final class NodeLoads {
   }
 
   /** How many of some other nodes would fail together with this one. */
-  int zoneMatesOf(int node, List<Integer> fellows) {
+  int zoneMatesOf(int node, List<Integer> peers) {
     Optional<String> zone = zoneOf(node);
-    return zone.isEmpty()
-        ? 0
-        : (int) fellows.stream().map(this::zoneOf).filter(zone::equals).count();
+    return zone.isEmpty() ? 0 : (int) peers.stream().map(this::zoneOf).filter(zone::equals).count();
   }
 
-  /**
-   * The emptiest of the free nodes that are not taken, and share a zone with the fewest fellows.
-   */
-  Optional<Integer> spareBesides(List<Integer> taken, List<Integer> fellows) {
+  /** The emptiest of the free nodes that are not taken, and share a zone with the fewest peers. */
+  Optional<Integer> spareBesides(List<Integer> taken, List<Integer> peers) {
     Optional<Integer> best = Optional.empty();
     int fewest = Integer.MAX_VALUE;
     for (int node : free) {
       if (taken.contains(node)) {
         continue;
       }
-      int mates = zoneMatesOf(node, fellows);
-      if (mates < fewest || (mates == fewest && best.isEmpty())) {
+      int mates = zoneMatesOf(node, peers);
+      boolean isBetter = mates < fewest || (mates == fewest && best.isEmpty());
+      if (isBetter && (arriving == null || fits.test(node, arriving))) {
         fewest = mates;
         best = Optional.of(node).filter(hasRoom::test);
       }
@@ -169,19 +194,19 @@ final class NodeLoads {
   Optional<List<Integer>> mend(List<Integer> listed, IntPredicate mayStay) {
     List<Integer> members = topology.remaining(listed);
     var taken = new ArrayList<>(members);
-    var fellows = new ArrayList<>(members.stream().filter(mayStay::test).toList());
+    var peers = new ArrayList<>(members.stream().filter(mayStay::test).toList());
     var mended = new ArrayList<Integer>();
     for (int place = 0; place < Math.max(groupSize, members.size()); place++) {
       if (place < members.size() && mayStay.test(members.get(place))) {
         mended.add(members.get(place));
         continue;
       }
-      Optional<Integer> spare = spareBesides(taken, fellows);
+      Optional<Integer> spare = spareBesides(taken, peers);
       if (spare.isEmpty() && place < members.size()) {
         return Optional.empty();
       }
       spare.ifPresent(taken::add);
-      spare.ifPresent(fellows::add);
+      spare.ifPresent(peers::add);
       spare.ifPresent(mended::add);
     }
     return mended.isEmpty() ? Optional.empty() : Optional.of(List.copyOf(mended));

@@ -9,16 +9,14 @@ import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.ClusterSettings;
+import dev.piecewise.store.contracts.placement.Identity;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
-import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /**
  * One replica of the directory. While its table leads it runs a {@link DirectoryLeader}; otherwise
@@ -27,7 +25,7 @@ import java.util.TreeMap;
 public final class PlacementDirectory implements Machine<Object> {
   /** What a directory serves, the main interface first. */
   public static final List<Interface<?>> INTERFACES =
-      List.of(DirectoryProtocol.DIRECTORY, Resharding.DIRECTOR, Table.CLIENT, Witness.WRITER);
+      List.of(DirectoryProtocol.DIRECTORY, Resharding.DIRECTOR, Table.CLIENT, Identity.WRITER);
 
   /** The types that it puts in its table, and that a node's agent stores. */
   public static final List<Class<?>> STORED =
@@ -61,14 +59,14 @@ public final class PlacementDirectory implements Machine<Object> {
     return directoryLeader != null;
   }
 
-  /** While it leads: why its last record is not in the witness. No change begins meanwhile. */
+  /** While it leads: why its last record is not on the witnesses. No change begins meanwhile. */
   public Optional<String> witnessProblem() {
     return Optional.ofNullable(directoryLeader).flatMap(DirectoryLeader::witnessProblem);
   }
 
-  /** While it leads: the nodes that are to lead nothing. */
-  public Map<Integer, Slowness> slowNodes() {
-    return directoryLeader == null ? new TreeMap<>() : directoryLeader.slowNodes();
+  /** While it leads: the shards that would be repaired or drained if some disk had room. */
+  public List<Integer> shardsAwaitingRoom() {
+    return directoryLeader == null ? List.of() : directoryLeader.shardsAwaitingRoom();
   }
 
   public static Blueprint blueprint(Topology founding, PlacementSettings settings) {
@@ -81,7 +79,7 @@ public final class PlacementDirectory implements Machine<Object> {
       case Table.Reply reply -> hearTable(reply, context);
       case DirectoryProtocol.RecoveredFromDisks recoveredFromDisks ->
           origins = recoveredFromDisks.origins();
-      case DirectoryProtocol.ToDirectory _, Resharding.Report _, Witness.Reply _
+      case DirectoryProtocol.ToDirectory _, Resharding.Report _, Identity.ToWriter _
           when directoryLeader == null -> {}
       case DirectoryProtocol.Heartbeat heartbeat -> {
         directoryLeader.hear(heartbeat, context);
@@ -91,12 +89,12 @@ public final class PlacementDirectory implements Machine<Object> {
           directoryLeader.take(ask, context);
       case DirectoryProtocol.ReachabilityProbe reachabilityProbe ->
           directoryLeader.hear(reachabilityProbe);
-      case Witness.Reply reply -> directoryLeader.hear(reply, context);
+      case Identity.ToWriter reply -> directoryLeader.hear(reply, context);
       case DirectoryProtocol.ReadUsers read -> directoryLeader.hear(read, context);
       case DirectoryProtocol.RecallUsers(var users) -> directoryLeader.recall(users, context);
-      case DirectoryProtocol.ClusterVersion version -> directoryLeader.hear(version);
+
       case DirectoryProtocol.CaughtUp answer -> directoryLeader.hear(answer, context);
-      case DirectoryProtocol.LoadReport load -> directoryLeader.hear(load, context);
+      case DirectoryProtocol.LoadReport load -> directoryLeader.hear(load);
       case DirectoryProtocol.StrayTables strays -> directoryLeader.hear(strays);
       case DirectoryProtocol.FullTopology fullTopology ->
           directoryLeader.recall(fullTopology, context);
@@ -113,7 +111,7 @@ public final class PlacementDirectory implements Machine<Object> {
   private void hearTable(Table.Reply reply, Context context) {
     switch (reply) {
       case Table.BecameLeader(long number, _) -> {
-        endReign(context);
+        endLeadership(context);
         context.send(
             context.self(Table.REPLICA),
             new Table.Scan(number, 0, Bytes.EMPTY, Table.END, Integer.MAX_VALUE));
@@ -121,7 +119,7 @@ public final class PlacementDirectory implements Machine<Object> {
       case Table.Rows rows -> {
         directoryLeader =
             new DirectoryLeader(
-                new TopologyStore(rows.reign(), founding, rows.rows(), settings), settings);
+                new TopologyStore(rows.leadership(), founding, rows.rows(), settings), settings);
         directoryLeader.begin(context);
       }
       case Table.Written _ -> directoryLeader.written(context);
@@ -129,7 +127,7 @@ public final class PlacementDirectory implements Machine<Object> {
           directoryLeader.confirmed(leadershipConfirmed.number(), context);
       case Table.MembersChanged changed -> directoryLeader.moved(changed.epoch(), context);
       case Table.Torn _ -> {}
-      case Table.BecameFollower _ -> endReign(context);
+      case Table.BecameFollower _ -> endLeadership(context);
       case Table.Closing() -> {
         context.send(context.self(Table.REPLICA), new Table.Closed());
         context.stop();
@@ -137,7 +135,7 @@ public final class PlacementDirectory implements Machine<Object> {
     }
   }
 
-  private void endReign(Context context) {
+  private void endLeadership(Context context) {
     directoryLeader = null;
     List.of(DirectoryLeader.Reminder.values()).forEach(context::cancel);
   }

@@ -51,6 +51,10 @@ public final class ReplicaSupervisor implements Machine<Object> {
       }
       case ReplicaLifecycle.DiskInDoubt(boolean isInDoubt) ->
           context.send(context.self(Log.REPLICA), new Log.DiskInDoubt(isInDoubt));
+      case ReplicaLifecycle.TrustSince(long start) ->
+          context.send(context.self(Log.REPLICA), new Log.TrustSince(start));
+      case ReplicaLifecycle.DiskVouched(List<Integer> absent) ->
+          context.send(context.self(Log.REPLICA), new Log.DiskVouched(absent));
       case ReplicaLifecycle.ListedInTopology it ->
           context.send(
               context.self(Log.REPLICA),
@@ -71,8 +75,9 @@ public final class ReplicaSupervisor implements Machine<Object> {
       }
       case Log.HistoryDiverged() ->
           tellHost(new ReplicaLifecycle.HistoryDiverged(groupOf(context)), context);
-      case Log.DependenciesUnverified(var cited) ->
-          tellHost(new ReplicaLifecycle.DependenciesUnverified(groupOf(context), cited), context);
+      case Log.DependenciesUnverified(var dependencies) ->
+          tellHost(
+              new ReplicaLifecycle.DependenciesUnverified(groupOf(context), dependencies), context);
       case Log.HeldPosition(var place, int asker) ->
           context.send(
               DirectoryProtocol.HOST.at(asker),
@@ -107,7 +112,7 @@ public final class ReplicaSupervisor implements Machine<Object> {
             reply.shards(),
             reply.trusted(),
             reply.term(),
-            reply.reigning(),
+            reply.leading(),
             group,
             context.self().node(),
             reply.round()));

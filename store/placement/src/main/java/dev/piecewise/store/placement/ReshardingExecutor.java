@@ -19,6 +19,7 @@ import java.util.Optional;
 final class ReshardingExecutor {
   private final TopologyStore topologyStore;
   private final NodeLiveness nodeLiveness;
+  private final DiskSpaces diskSpaces;
   private final TaskMonitor tasks;
   private final PlacementSettings settings;
 
@@ -28,10 +29,12 @@ final class ReshardingExecutor {
   ReshardingExecutor(
       TopologyStore topologyStore,
       NodeLiveness nodeLiveness,
+      DiskSpaces diskSpaces,
       TaskMonitor tasks,
       PlacementSettings settings) {
     this.topologyStore = topologyStore;
     this.nodeLiveness = nodeLiveness;
+    this.diskSpaces = diskSpaces;
     this.tasks = tasks;
     this.settings = settings;
   }
@@ -89,7 +92,7 @@ final class ReshardingExecutor {
   }
 
   /**
-   * A guest may still have a replica from an earlier stay, which its host is about to erase. The
+   * A joiner may still have a replica from an earlier stay, which its host is about to erase. The
    * members that stay must know of it too, or one could make a quorum with old disks of the others.
    */
   private void orderMove(ReplicaGroup replicaGroup, List<Integer> to, Context context) {
@@ -167,7 +170,10 @@ final class ReshardingExecutor {
     boolean asAsked =
         receiptFor(replicaGroup)
             .filter(
-                changeRecord -> ((TopologyChange.Move) changeRecord.change()).to().containsAll(to))
+                receipt ->
+                    receipt.change() instanceof TopologyChange.Lead(_, int node)
+                        ? to.getFirst() == node
+                        : ((TopologyChange.Move) receipt.change()).to().containsAll(to))
             .isPresent();
     topologyStore.put(replicaGroup.moved(replicaGroup.pinned() || asAsked));
     end(replicaGroup, asAsked ? new ChangeOutcome.Done() : new ChangeOutcome.RolledBack());
@@ -249,18 +255,20 @@ final class ReshardingExecutor {
           && (aimedAtTheDead || tasks.hasAnUnreachedNewcomer(replicaGroup))) {
         new NodeLoads(topologyStore.draft(), nodeLiveness::isUp, settings.replicas())
             .only(node -> aimedAtTheDead || !tasks.isShunned(node))
+            .fitting(diskSpaces.after(topologyStore.draft())::fits)
+            .forReplicaOf(replicaGroup)
             .mend(replicaGroup.members(), node -> !nodeLiveness.isDead(node))
             .or(() -> wayBackOf(replicaGroup))
             .ifPresent(
                 to -> {
-                  topologyStore.putTask(replicaGroup.aimedAt(to, deadGuestOf(replicaGroup)));
+                  topologyStore.putTask(replicaGroup.aimedAt(to, deadJoinerOf(replicaGroup)));
                   context.mark("move aimed anew");
                 });
       }
     }
   }
 
-  /** With no spare, a dead member keeps its place, so that the move ends and drops its guests. */
+  /** With no spare, a dead member keeps its place, so that the move ends and drops its joiners. */
   private Optional<List<Integer>> wayBackOf(ReplicaGroup move) {
     return move.newcomers().stream().anyMatch(nodeLiveness::isDead)
             && nodeLiveness.mayAgree(move.members())
@@ -268,8 +276,8 @@ final class ReshardingExecutor {
         : Optional.empty();
   }
 
-  private Optional<Integer> deadGuestOf(ReplicaGroup move) {
-    return topologyStore.draft().remaining(move.dispensableGuests()).stream()
+  private Optional<Integer> deadJoinerOf(ReplicaGroup move) {
+    return topologyStore.draft().remaining(move.dispensableJoiners()).stream()
         .filter(nodeLiveness::isDead)
         .findFirst();
   }

@@ -15,20 +15,21 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * Asks every shard whether it {@linkplain LogDependency cites} a write that is missing from a log
- * which this node is about to resume from disks alone. An old disk cannot say with whom its shard
- * has had to do since, so no shard may be left out.
+ * Asks every shard whether it {@linkplain LogDependency depends on} a write that is missing from a
+ * log which this node is about to resume from disks alone. An old disk cannot say with whom its
+ * shard has had to do since, so no shard may be left out.
  *
  * <p>One round serves all the logs that were waiting when it began, and later ones wait for the
  * next. It ends once the silent nodes are too few to have committed a write of any shard.
  *
  * <p>Only a replica that has kept running stops a log. A restarted one may be of an abandoned
- * history, and is not elected without {@link DependencyVerifier}. But it may follow a fellow that
- * has kept running, so it counts as silent until all its fellows have answered, if it objects or if
- * one of them has kept running.
+ * history, and is not elected without {@link DependencyVerifier}. But it may follow a peer that has
+ * kept running, so it counts as silent until all its peers have answered, if it objects or if one
+ * of them has kept running.
  *
- * <p>A leader may yet act on a citation that is on its way, unless it has been told of the canvass.
- * So a shard that has kept running is awaited until its latest leader has answered, or all have.
+ * <p>A leader may yet act on a dependency that is on its way, unless it has been told of the
+ * canvass. So a shard that has kept running is awaited until its latest leader has answered, or all
+ * have.
  *
  * <p>A round also ends after about two seconds. The check is then <em>deferred</em> for the shards
  * that are still awaited, and for those with a restarted replica that objects. The log goes on
@@ -234,7 +235,7 @@ final class RollbackDetector {
       Collection<DirectoryProtocol.RollbackCheckReply> answers) {
     long term =
         answers.stream().mapToLong(DirectoryProtocol.RollbackCheckReply::term).max().orElseThrow();
-    return answers.stream().anyMatch(it -> it.reigning() && it.term() == term);
+    return answers.stream().anyMatch(it -> it.leading() && it.term() == term);
   }
 
   /** A leader that only this node cannot reach is not replaced, so its followers ask it. */

@@ -39,8 +39,8 @@ final class SurplusReplicaHolders {
   }
 
   /**
-   * Makes them guests of their shards, so that a forced recovery may go on from their replicas. The
-   * move that this begins drops them again once the shard has a leader.
+   * Makes them joiners of their shards, so that a forced recovery may go on from their replicas.
+   * The move that this begins drops them again once the shard has a leader.
    */
   void recall(IntPredicate isUp, Context context) {
     for (ReplicaGroup shard : topologyStore.draft().shards()) {

@@ -6,14 +6,12 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.placement.ChangeOutcome;
 import dev.piecewise.store.contracts.placement.ClusterMember;
-import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.TopologyRecord;
 import dev.piecewise.store.contracts.placement.UserList;
-import dev.piecewise.store.contracts.placement.Witness;
-import dev.piecewise.store.contracts.placement.WitnessRecord;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,13 +20,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 
 /**
  * The directory's table while one replica leads. A change of the topology is first in the
  * <em>draft</em>, then <em>logged</em> as {@link UnwitnessedChanges}, and <em>committed</em> by a
- * second write once the witness has it. Only then is anyone told. Without a witness, one write does
- * both. All that one handler changes is one write.
+ * second write once two witnesses have it. Only then is anyone told. All that one handler changes
+ * is one write.
  */
 final class TopologyStore {
   /** Beyond this, only the tasks that are under way may add writes, and they are few. */
@@ -38,11 +35,7 @@ final class TopologyStore {
 
   /** What the table holds after some write. */
   private record Contents(
-      Topology committed,
-      Topology logged,
-      TopologyTimelines eras,
-      LoggedMarks marks,
-      long position) {}
+      Topology committed, Topology logged, TopologyTimelines eras, long position) {}
 
   /** A write on its way, with what it will make true and what may then be said. */
   private record Unwritten(Contents contents, List<DirectoryProtocol.ForwardedReply> answers) {}
@@ -50,7 +43,7 @@ final class TopologyStore {
   /** An answer that rests on the topology of this epoch. */
   private record HeldAnswer(long epoch, DirectoryProtocol.ForwardedReply reply) {}
 
-  private final long reign;
+  private final long leadership;
   private final int mostReceipts;
   private final Deque<Unwritten> unwritten = new ArrayDeque<>();
   private final List<Disk.Change> edits = new ArrayList<>();
@@ -70,41 +63,35 @@ final class TopologyStore {
 
   private Topology draft;
 
-  /** The latest topology that the witness is known to have. */
+  /** The latest topology that the witnesses are known to have. */
   private Topology witnessed;
 
   private TopologyTimelines draftEras;
-  private LoggedMarks draftMarks;
+
   private long draftPosition;
   private LoggedObservations sentObservations;
   private LoggedObservations observations;
   private long writes;
   private long confirmations;
-  private DirectoryProtocol.ClusterVersion version = DirectoryProtocol.ClusterVersion.FIRST;
 
-  TopologyStore(long reign, Topology founding, List<Disk.Row> rows, PlacementSettings settings) {
-    this.reign = reign;
+  TopologyStore(
+      long leadership, Topology founding, List<Disk.Row> rows, PlacementSettings settings) {
+    this.leadership = leadership;
     mostReceipts = settings.mostReceipts();
-    witnessed = DirectoryRows.chartIn(rows, founding);
+    witnessed = DirectoryRows.topologyIn(rows, founding);
     draft =
         DirectoryRows.valuesIn(rows, UnwitnessedChanges.class).stream()
             .map(UnwitnessedChanges::changes)
             .reduce(witnessed, Topology::with);
     draftEras = DirectoryRows.erasIn(rows);
-    draftMarks =
-        DirectoryRows.valuesIn(rows, LoggedMarks.class).stream().findAny().orElse(LoggedMarks.NONE);
     draftPosition = DirectoryRows.valuesIn(rows, Long.class).stream().findAny().orElse(1L);
-    written = new Contents(witnessed, draft, draftEras, draftMarks, draftPosition);
+    written = new Contents(witnessed, draft, draftEras, draftPosition);
     sent = written;
     observations =
         DirectoryRows.valuesIn(rows, LoggedObservations.class).stream()
             .findAny()
             .orElse(LoggedObservations.NONE);
     sentObservations = observations;
-    // A later leader may be on a node that has joined, and knows no founding witness.
-    if (DirectoryRows.valuesIn(rows, ClusterSettings.class).isEmpty()) {
-      founding.settings().ifPresent(it -> edits.add(new Disk.Put(DirectoryRows.SETTINGS, it)));
-    }
     DirectoryRows.valuesIn(rows, ChangeRecord.class)
         .forEach(changeRecord -> receipts.put(changeRecord.serial(), changeRecord));
   }
@@ -114,17 +101,13 @@ final class TopologyStore {
     return written.committed();
   }
 
-  /** The latest that the witness may have. */
+  /** The latest that the witnesses may have. */
   Topology logged() {
     return written.logged();
   }
 
-  LoggedMarks loggedMarks() {
-    return written.marks();
-  }
-
-  WitnessRecord loggedRecord() {
-    return new WitnessRecord(written.position(), written.logged(), written.marks().marks());
+  TopologyRecord loggedRecord() {
+    return new TopologyRecord(written.position(), written.logged());
   }
 
   boolean isPositionLogged() {
@@ -140,15 +123,10 @@ final class TopologyStore {
     witnessed = topology.epoch() > witnessed.epoch() ? topology : witnessed;
   }
 
-  void put(LoggedMarks marks) {
-    draftMarks = marks;
-  }
-
   LoggedObservations observations() {
     return observations;
   }
 
-  /** They are logged with the next marks, which change at each tick. */
   void put(LoggedObservations latest) {
     observations = latest;
   }
@@ -196,32 +174,6 @@ final class TopologyStore {
     put(new Topology(clusterMember.epoch(), List.of(clusterMember), List.of()));
   }
 
-  void putWitness(String location, boolean forgetsFormer) {
-    var former = new ArrayList<>(draft.formerWitnesses());
-    former.add(draft.witness());
-    putWitnesses(location, forgetsFormer ? List.of() : former);
-  }
-
-  /** A former witness names this successor, which may be one that the topology has lost. */
-  void onForwarded(String location, String successor) {
-    putWitnesses(
-        draft.witness(),
-        draft.formerWitnesses().stream().map(it -> it.equals(location) ? successor : it).toList());
-  }
-
-  private void putWitnesses(String present, List<String> earlier) {
-    List<String> former =
-        earlier.stream()
-            .filter(it -> !it.equals(present) && !it.equals(Witness.NONE))
-            .distinct()
-            .toList();
-    if (!present.equals(draft.witness()) || !former.equals(draft.formerWitnesses())) {
-      long epoch = draft.epoch() + 1;
-      var settings = new ClusterSettings(epoch, present, former);
-      put(new Topology(epoch, List.of(), List.of(), Optional.of(settings), Optional.empty()));
-    }
-  }
-
   void putUsers(UserList users) {
     put(new Topology(users.epoch(), List.of(), List.of(), Optional.empty(), Optional.of(users)));
   }
@@ -247,18 +199,12 @@ final class TopologyStore {
     put(new Topology(epoch, List.of(), List.of(replicaGroup.inEpoch(epoch))));
   }
 
-  /** The same for a group with a new task or aim. A move has two stages if the version allows. */
+  /** The same for a group with a new task or aim. A move has two stages. */
   void putTask(ReplicaGroup group) {
-    boolean isStaged =
-        version.stagesMoves() && group.task().orElseThrow() instanceof ReplicaGroup.Moving;
     put(
-        isStaged
+        group.task().orElseThrow() instanceof ReplicaGroup.Moving
             ? group.stagedAfter(draft.group(group.id()).orElseThrow(), draft.epoch() + 1)
             : group);
-  }
-
-  void use(DirectoryProtocol.ClusterVersion latest) {
-    version = latest;
   }
 
   /** Takes a later topology, in which open requests may have ended. Their clients will ask anew. */
@@ -321,14 +267,6 @@ final class TopologyStore {
     return ((draft.epoch() / Topology.EPOCHS_SKIPPED) << SERIAL_BITS) + nextSerial();
   }
 
-  /** The {@link #fence} at the oldest remembered request with such an id. */
-  Optional<Long> fenceAtFirst(LongPredicate ids) {
-    return receipts.values().stream()
-        .filter(it -> ids.test(it.id()))
-        .findFirst()
-        .map(it -> fence() - nextSerial() + it.serial());
-  }
-
   /** Those from a {@link #fence} on. Empty unless they are all remembered. */
   Optional<List<TopologyChange>> grantedSince(long fence) {
     long count = fence() - fence;
@@ -376,7 +314,7 @@ final class TopologyStore {
     if (changeRecord.outcome().isPresent() && askers.containsKey(changeRecord.id())) {
       var answer = new Placement.Answer(changeRecord.id(), changeRecord.outcome().get());
       var reply = new DirectoryProtocol.ForwardedReply(askers.remove(changeRecord.id()), answer);
-      // A client asks again and again while the witness is out of reach.
+      // A client asks again and again while the witnesses are out of reach.
       if (answers.stream().noneMatch(held -> held.reply().equals(reply))) {
         answers.add(new HeldAnswer(draft.epoch(), reply));
       }
@@ -385,16 +323,14 @@ final class TopologyStore {
 
   /** Writes what has changed. An answer goes out once everything before it has been committed. */
   void flush(Context context) {
-    if (draft.witness().equals(Witness.NONE)) {
-      witnessed = draft;
-    }
+
     List<DirectoryProtocol.ForwardedReply> due =
         answers.stream().filter(this::isDue).map(HeldAnswer::reply).toList();
     answers.removeIf(this::isDue);
     addRows();
     if (!edits.isEmpty() || (!due.isEmpty() && !unwritten.isEmpty())) {
-      ask(new Table.Write(reign, ++writes, edits), context);
-      sent = new Contents(witnessed, draft, draftEras, draftMarks, draftPosition);
+      ask(new Table.Write(leadership, ++writes, edits), context);
+      sent = new Contents(witnessed, draft, draftEras, draftPosition);
       unwritten.add(new Unwritten(sent, due));
     } else {
       due.forEach(answer -> send(answer, context));
@@ -419,12 +355,9 @@ final class TopologyStore {
     } else if (sent.logged().epoch() > sent.committed().epoch()) {
       edits.add(new Disk.Delete(DirectoryRows.UNWITNESSED));
     }
-    if (!draftMarks.equals(sent.marks())) {
-      edits.add(new Disk.Put(DirectoryRows.MARKS, draftMarks));
-      if (!observations.equals(sentObservations)) {
-        sentObservations = observations;
-        edits.add(new Disk.Put(DirectoryRows.OBSERVATIONS, observations));
-      }
+    if (!observations.equals(sentObservations)) {
+      sentObservations = observations;
+      edits.add(new Disk.Put(DirectoryRows.OBSERVATIONS, observations));
     }
     if (draftPosition != sent.position()) {
       edits.add(new Disk.Put(DirectoryRows.POSITION, draftPosition));
@@ -440,12 +373,12 @@ final class TopologyStore {
 
   /** Asks whether this leadership still holds, and returns the number of the question. */
   long confirm(Context context) {
-    ask(new Table.ConfirmLeadership(reign, ++confirmations), context);
+    ask(new Table.ConfirmLeadership(leadership, ++confirmations), context);
     return confirmations;
   }
 
   void moveTo(List<Integer> members, long epoch, Context context) {
-    ask(new Table.ChangeMembers(reign, members, epoch), context);
+    ask(new Table.ChangeMembers(leadership, members, epoch), context);
   }
 
   static void send(DirectoryProtocol.ForwardedReply answer, Context context) {

@@ -6,7 +6,7 @@ import dev.piecewise.store.contracts.placement.ChangeOutcome;
 import dev.piecewise.store.contracts.placement.UserList;
 import java.util.Optional;
 
-/** What a {@link UserReplica} hears and says. None of it leaves a node before version 2. */
+/** What a {@link UserReplica} hears and says. */
 public final class UserProtocol {
   public static final Interface<ToReplica> REPLICA = Interface.of("user replica", ToReplica.class);
   public static final Interface<ToClient> CLIENT = Interface.of("user client", ToClient.class);
@@ -21,12 +21,8 @@ public final class UserProtocol {
 
   public sealed interface ToClient {}
 
-  /**
-   * From its own node, as that starts and when the cluster's version rises.
-   *
-   * @param withPeers whether the version allows this protocol between nodes
-   */
-  public record Enable(Ref<ToClient> client, boolean withPeers) implements ToReplica {}
+  /** From its own node, as that starts. */
+  public record Enable(Ref<ToClient> client) implements ToReplica {}
 
   /** From the directory on its own node, which gets {@link DirectoryProtocol.RecallUsers}. */
   public record QueryLatest() implements ToReplica {}

@@ -48,7 +48,8 @@ final class UserRecall {
       context.mark("users recalled");
       Topology draft = topologyStore.draft();
       topologyStore.putUsers(
-          new UserList(Math.max(offered.epoch(), draft.epoch() + 1), offered.users()));
+          new UserList(
+              Math.max(offered.epoch(), draft.epoch() + 1), offered.users(), offered.guards()));
       topologyStore.flush(context);
     }
     List<DirectoryProtocol.ToDirectory> due = List.copyOf(deferred);

@@ -49,8 +49,6 @@ public final class UserReplica implements Machine<Object> {
   /** Null until it is enabled. Till then it takes no users but its topology's. */
   private Ref<UserProtocol.ToClient> client;
 
-  private boolean withPeers;
-
   public static Blueprint blueprint() {
     return new Blueprint(INTERFACES, _ -> new UserReplica());
   }
@@ -72,7 +70,7 @@ public final class UserReplica implements Machine<Object> {
       case Topology later -> follow(later, context);
       case UserProtocol.Enable enable -> {
         client = enable.client();
-        withPeers |= enable.withPeers();
+
         spread(context);
       }
       case UserProtocol.QueryLatest() -> offerToDirectory(context);
@@ -146,7 +144,6 @@ public final class UserReplica implements Machine<Object> {
   /**
    * Goes on until every peer has shown these users. A peer that then loses its disk gets the
    * topology back as it starts, but no users that are ahead of that. So those are offered for ever.
-   * At version 1 no peer shows its users, so each is shown the topology's epoch until the upgrade.
    */
   private void spread(Context context) {
     int self = context.self().node();
@@ -156,15 +153,11 @@ public final class UserReplica implements Machine<Object> {
             .filter(node -> node != self && !topology.isRemoved(node))
             .filter(
                 node ->
-                    (withPeers && isAhead())
+                    isAhead()
                         || peers.getOrDefault(node, UserList.NONE.epoch()) < committed().epoch())
             .toList();
     for (int node : targets) {
-      if (withPeers) {
-        context.send(UserProtocol.replicaAt(node), digest(true, context));
-      } else {
-        compareTopologies(node, context);
-      }
+      context.send(UserProtocol.replicaAt(node), digest(true, context));
     }
     if (isAhead() && directory().contains(self)) {
       offerToDirectory(context);

@@ -52,7 +52,8 @@ class BalancerTest {
       var nodeLoads = new NodeLoads(topology, _ -> true, 3);
       List<ReplicaGroup> shards = topology.shards();
       Optional<ReplicaGroup> move =
-          Balancer.replicas(shards, nodeLoads).or(() -> Balancer.leaders(shards, nodeLoads));
+          Balancer.replicas(shards, nodeLoads)
+              .or(() -> Balancer.leaders(shards, nodeLoads, (_, _) -> true));
       if (move.isEmpty()) {
         return nodeLoads;
       }

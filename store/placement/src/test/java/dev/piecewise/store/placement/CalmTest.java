@@ -25,14 +25,14 @@ class CalmTest {
   @Test
   void theNodeGetsItsShareAtOnce() {
     electAndStart();
-    assertThat(directory.chart().hasReplicasOn(3)).isTrue();
+    assertThat(directory.topology().hasReplicasOn(3)).isTrue();
   }
 
   @Test
   void aLaterMoveStillKeepsTheBalancerStill() {
     directory.ask(new TopologyChange.Move(0, FOUNDERS));
     electAndStart();
-    assertThat(directory.chart().hasReplicasOn(3)).isFalse();
+    assertThat(directory.topology().hasReplicasOn(3)).isFalse();
   }
 
   private void electAndStart() {

@@ -4,19 +4,18 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.placement.ChangeOutcome;
-import dev.piecewise.store.contracts.placement.DiskMark;
+import dev.piecewise.store.contracts.placement.Identity;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
-import dev.piecewise.store.contracts.placement.Witness;
-import dev.piecewise.store.contracts.placement.WitnessRecord;
+import dev.piecewise.store.contracts.placement.TopologyRecord;
+import dev.piecewise.store.contracts.placement.UserList;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.placement.checks.PlacementScenario;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,19 +46,21 @@ final class DrivenDirectory {
   /** Whether shards answer the orders to move. */
   boolean movesEnd = true;
 
-  /** The latest record at each location. */
-  final Map<String, WitnessRecord> witnessed = new HashMap<>();
+  /** The witnesses' latest record, or null. */
+  TopologyRecord witnessed;
 
-  final Set<String> hungWitnesses = new HashSet<>();
-  final Set<String> unmountedWitnesses = new HashSet<>();
-  final List<DiskMark> startsInWitness = new ArrayList<>();
+  /** Whether the witnesses keep silent. They answer the last request once they no longer do. */
+  boolean witnessesHang;
+
+  boolean lacksLease;
   long highestEpochTold;
-
-  /** The marks that it has shown to starts which are not theirs. */
-  final List<DiskMark> shownToOthers = new ArrayList<>();
 
   /** What each node reports each second, or null for nothing. */
   IntFunction<DirectoryProtocol.LoadReport> load;
+
+  /** What each node says of its disk, or null for nothing. */
+  IntFunction<DirectoryProtocol.DiskSpace> space =
+      _ -> new DirectoryProtocol.DiskSpace(1, 0, List.of());
 
   /** To its table. */
   int writes;
@@ -71,7 +72,7 @@ final class DrivenDirectory {
   private final TopologyStore topologyStore;
   private DirectoryLeader directoryLeader;
   private long requests;
-  private long now;
+  private Identity.Put unanswered;
 
   /** The directory is on nodes 0, 1 and 2. Nothing is balanced. */
   DrivenDirectory(int nodes, List<List<Integer>> shards) {
@@ -83,7 +84,11 @@ final class DrivenDirectory {
   }
 
   DrivenDirectory(Topology founding, Optional<Integer> balanceAfterSeconds) {
-    settings = PlacementSettings.production(REPAIR_SECONDS, balanceAfterSeconds);
+    this(founding, PlacementSettings.production(REPAIR_SECONDS, balanceAfterSeconds));
+  }
+
+  DrivenDirectory(Topology founding, PlacementSettings given) {
+    settings = given.countingBytes();
 
     topologyStore = new TopologyStore(1, founding, List.of(), settings);
     directoryLeader = new DirectoryLeader(topologyStore, settings);
@@ -95,12 +100,16 @@ final class DrivenDirectory {
     directoryLeader = new DirectoryLeader(topologyStore, settings);
   }
 
-  Topology chart() {
+  List<Integer> shardsAwaitingRoom() {
+    return directoryLeader.shardsAwaitingRoom();
+  }
+
+  Topology topology() {
     return topologyStore.committed();
   }
 
   List<Integer> hostsOf(int group) {
-    return chart().group(group).orElseThrow().hosts();
+    return topology().group(group).orElseThrow().hosts();
   }
 
   /** Returns the request's id. */
@@ -109,6 +118,12 @@ final class DrivenDirectory {
         new Placement.Ask(++requests, topologyChange, Placement.CLIENT.at(0)), context);
     pass(1);
     return requests;
+  }
+
+  /** The node's replica of the users offers these. */
+  void recall(UserList users) {
+    directoryLeader.recall(users, context);
+    deliver();
   }
 
   /** Null while the request is open. */
@@ -122,15 +137,17 @@ final class DrivenDirectory {
 
   void pass(int seconds) {
     for (int second = 0; second < seconds; second++) {
-      now++;
+      if (unanswered != null) {
+        put(unanswered);
+      }
       directoryLeader.remind(DirectoryLeader.Reminder.TICK, context);
       deliver();
-      for (var clusterMember : chart().members()) {
+      for (var clusterMember : topology().members()) {
         if (!dead.contains(clusterMember.id())) {
           if (load != null) {
-            directoryLeader.hear(load.apply(clusterMember.id()), context);
+            directoryLeader.hear(load.apply(clusterMember.id()));
           }
-          long epoch = stuckAt.getOrDefault(clusterMember.id(), chart().epoch());
+          long epoch = stuckAt.getOrDefault(clusterMember.id(), topology().epoch());
           directoryLeader.hear(
               new DirectoryProtocol.Heartbeat(
                   clusterMember.id(),
@@ -139,8 +156,7 @@ final class DrivenDirectory {
                   epoch,
                   Optional.empty(),
                   List.of(),
-                  Optional.of(new DiskMark(clusterMember.id(), 1, 1, now)),
-                  Optional.empty()),
+                  Optional.ofNullable(space.apply(clusterMember.id()))),
               context);
         }
       }
@@ -156,16 +172,9 @@ final class DrivenDirectory {
           writes++;
           directoryLeader.written(context);
         }
-        case Witness.Request request when unmountedWitnesses.contains(request.location()) ->
-            directoryLeader.hear(new Witness.Failed(request.location(), "not mounted"), context);
-        case Witness.Forward forward when !hungWitnesses.contains(forward.location()) ->
-            directoryLeader.hear(forward(forward.location(), forward.record()), context);
-        case Witness.Write write when !hungWitnesses.contains(write.location()) ->
-            directoryLeader.hear(witness(write.location(), write.record()), context);
+        case Identity.Put put -> put(put);
         case Table.ConfirmLeadership question ->
             directoryLeader.confirmed(question.number(), context);
-        case DirectoryProtocol.MarkOnRecord(long start, var mark, _) ->
-            mark.filter(it -> it.start() != start).ifPresent(shownToOthers::add);
         case DirectoryProtocol.TopologyUpdate news ->
             highestEpochTold = Math.max(highestEpochTold, news.changes().epoch());
         case Table.ChangeMembers change -> directoryLeader.moved(change.epoch(), context);
@@ -174,28 +183,40 @@ final class DrivenDirectory {
         case DirectoryProtocol.ReachabilityProbe reachabilityProbe
             when !cutOff.contains(reachabilityProbe.newcomer()) ->
             directoryLeader.hear(reachabilityProbe);
+        case DirectoryProtocol.CatchUp(int group, long epoch) when catchesUp(group) ->
+            directoryLeader.hear(new DirectoryProtocol.CaughtUp(epoch), context);
         case Resharding.Order order -> obey(order, next.to());
         default -> {}
       }
     }
   }
 
-  private Witness.Reply forward(String location, WitnessRecord record) {
-    WitnessRecord latest =
-        witnessed.merge(location, record, (old, _) -> old.isAfterLeaving(location) ? old : record);
-    return new Witness.Forwarded(location, latest.topology().witness());
+  private boolean catchesUp(int id) {
+    ReplicaGroup group = topology().group(id).orElseThrow();
+    return id == ReplicaGroup.DIRECTORY
+        || (movesEnd
+            && !dead.containsAll(group.members())
+            && Collections.disjoint(group.destination(), cutOff));
   }
 
-  private Witness.Reply witness(String location, WitnessRecord record) {
-    WitnessRecord latest =
-        witnessed.merge(location, record, (old, _) -> record.isLaterThan(old) ? record : old);
-    return latest.equals(record)
-        ? new Witness.Written(location, record, startsInWitness)
-        : new Witness.Superseded(location, latest);
+  private void put(Identity.Put put) {
+    unanswered = witnessesHang ? put : null;
+    if (witnessesHang) {
+      return;
+    }
+    TopologyRecord record = put.record();
+    if (witnessed == null || record.position() > witnessed.position()) {
+      witnessed = record;
+    }
+    directoryLeader.hear(
+        witnessed.equals(record)
+            ? new Identity.Written(record)
+            : new Identity.Superseded(record, witnessed),
+        context);
   }
 
   private void obey(Resharding.Order order, Ref<?> replica) {
-    ReplicaGroup shard = chart().group(ReplicaGroup.idOf(replica.name())).orElseThrow();
+    ReplicaGroup shard = topology().group(ReplicaGroup.idOf(replica.name())).orElseThrow();
     int leader = shard.members().stream().filter(it -> !dead.contains(it)).findFirst().orElse(-1);
     if (replica.node() != leader) {
       return;
@@ -223,6 +244,7 @@ final class DrivenDirectory {
                           ? DirectoryProtocol.directoryAt(0)
                           : DirectoryProtocol.directoryAt(0).as((Interface<?>) arguments[0]);
                   case "send" -> sent.add(new Sent((Ref<?>) arguments[0], arguments[1]));
+                  case "lacksLease" -> lacksLease;
                   case "setTimer", "mark" -> null;
                   default -> throw new UnsupportedOperationException(call.getName());
                 });

@@ -4,9 +4,11 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
-import dev.piecewise.store.contracts.placement.DiskMark;
+import dev.piecewise.store.contracts.placement.DiskVerdict;
+import dev.piecewise.store.contracts.placement.Identity;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.TopologyRecord;
 import dev.piecewise.store.placement.checks.PlacementScenario;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -26,7 +28,7 @@ final class DrivenNode implements Disk {
   long place;
 
   /** For its next start. */
-  RestartRules rules = RestartRules.UNTIMED;
+  MarkHistory.End earlierEnd = MarkHistory.End.STOPPED;
 
   private final Topology founding;
   private final List<Object> syncs = new ArrayList<>();
@@ -57,7 +59,7 @@ final class DrivenNode implements Disk {
     agent =
         new NodeAgent(
             new NodeAgent.Setting(
-                founding, place, addresses, List.of(), List.of(), List.of(), rules),
+                founding, place, addresses, List.of(), List.of(), List.of(), earlierEnd),
             PlacementSettings.production(60, Optional.empty()));
     agent.start(context);
   }
@@ -93,9 +95,10 @@ final class DrivenNode implements Disk {
     return sent.stream().filter(type::isInstance).map(type::cast).toList();
   }
 
-  /** The mark in its last heartbeat. */
-  Optional<DiskMark> reported() {
-    return sent(DirectoryProtocol.Heartbeat.class).getLast().mark();
+  /** Gives it the verdict and the witnesses' topology, and syncs. */
+  void judge(DiskVerdict verdict, Topology witnessed) {
+    receive(new Identity.Judged(verdict, Optional.of(new TopologyRecord(1, witnessed))));
+    finishSyncs();
   }
 
   @Override

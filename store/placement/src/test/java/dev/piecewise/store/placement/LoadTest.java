@@ -9,8 +9,6 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Six nodes lead four shards each, and report how they fare. */
 class LoadTest {
@@ -26,50 +24,18 @@ class LoadTest {
               .toList(),
           Optional.of(0));
 
-  @ParameterizedTest
-  @CsvSource({"80, 1", "0, 300"})
-  void aSlowNodeLosesItsLeadsButNoReplicaAndGetsThemBackOnceItIsWell(int stalled, int sync) {
-    slowDown(3, stalled, sync);
-    directory.pass(10);
-    assertThat(ledBy(3)).isEmpty();
-    assertThat(new NodeLoads(directory.chart(), _ -> true, 3).replicasOn(3)).isEqualTo(12);
+  @Test
+  void aSlowNodeGetsNoReplicaWhileAnotherCanTakeIt() {
+    directory.load = node -> new DirectoryProtocol.LoadReport(node, node == 3, List.of());
+    directory.dead.add(0);
+    directory.pass(3 * DrivenDirectory.REPAIR_SECONDS);
 
-    slowDown(3, 0, 1);
-    directory.pass(15);
-    assertThat(ledBy(3)).isEmpty();
-    directory.pass(15);
-    assertThat(ledBy(3)).hasSize(4);
+    assertThat(directory.topology().hasReplicasOn(0)).isFalse();
+    assertThat(new NodeLoads(directory.topology(), _ -> true, 3).replicasOn(3)).isEqualTo(12);
   }
 
   @Test
-  void aNodeThatIsSlowWheneverItLeadsIsTriedEverMoreSeldom() {
-    directory.load = node -> report(node, node == 3 && !ledBy(3).isEmpty() ? 80 : 0, 1);
-    int secondsLeading = 0;
-    for (int second = 0; second < 1_200; second++) {
-      directory.pass(1);
-      secondsLeading += ledBy(3).isEmpty() ? 0 : 1;
-    }
-    assertThat(secondsLeading).isBetween(15, 60);
-  }
-
-  @Test
-  void noLeadMovesWhileAllNodesAreSlow() {
-    directory.load = node -> report(node, random.nextInt(30, 95), random.nextInt(60, 400));
-    assertAtRest(300);
-  }
-
-  @Test
-  void norForShortStalls() {
-    for (int stall = 0; stall < 10; stall++) {
-      slowDown(3, 100, 900);
-      assertAtRest(4);
-      slowDown(3, 0, 1);
-      assertAtRest(1);
-    }
-  }
-
-  @Test
-  void norForLoadThatIsEvenOrLight() {
+  void noLeadMovesForLoadThatIsEvenOrLight() {
     offer(_ -> 5_000);
     assertAtRest(300);
     offer(shard -> shard % NODES == 0 ? 100 : 1);
@@ -103,19 +69,11 @@ class LoadTest {
   @Test
   void aDeadNodeIsReplacedThoughNoLeaderOfTheDirectoryLastsForTheRepairTime() {
     directory.dead.add(4);
-    for (int reign = 0; reign < 12; reign++) {
+    for (int leadership = 0; leadership < 12; leadership++) {
       directory.elect();
       directory.pass(DrivenDirectory.REPAIR_SECONDS / 2);
     }
-    assertThat(directory.chart().hasReplicasOn(4)).isFalse();
-  }
-
-  private void slowDown(int slow, int stalled, int sync) {
-    directory.load = node -> node == slow ? report(node, stalled, sync) : report(node, 0, 1);
-  }
-
-  private static DirectoryProtocol.LoadReport report(int node, int stalled, int sync) {
-    return new DirectoryProtocol.LoadReport(node, stalled, sync, List.of());
+    assertThat(directory.topology().hasReplicasOn(4)).isFalse();
   }
 
   /** Each second's requests are up to half more or fewer. */
@@ -124,8 +82,7 @@ class LoadTest {
         node ->
             new DirectoryProtocol.LoadReport(
                 node,
-                0,
-                1,
+                false,
                 ledBy(node).stream()
                     .map(
                         shard ->
@@ -136,13 +93,13 @@ class LoadTest {
   }
 
   private void assertAtRest(int seconds) {
-    long epoch = directory.chart().epoch();
+    long epoch = directory.topology().epoch();
     directory.pass(seconds);
-    assertThat(directory.chart().since(epoch).groups()).isEmpty();
+    assertThat(directory.topology().since(epoch).groups()).isEmpty();
   }
 
   private List<Integer> ledBy(int node) {
-    return directory.chart().shards().stream()
+    return directory.topology().shards().stream()
         .filter(it -> it.members().getFirst() == node)
         .map(ReplicaGroup::id)
         .toList();

@@ -110,7 +110,7 @@ class NodeAgentTest {
   }
 
   @Test
-  void anObjectionFromARestartedReplicaLeavesTheMatterToItsSilentFellow() {
+  void anObjectionFromARestartedReplicaLeavesTheMatterToItsSilentPeer() {
     NodeAgent nodeAgent = canvassingHost();
     answer(nodeAgent, 0, true);
     answer(nodeAgent, 3, false, END.shard());
@@ -122,7 +122,7 @@ class NodeAgentTest {
 
   /** The commit may have been on the silent one, and on a disk that has gone back. */
   @Test
-  void soDoesAnyAnswerFromOneWhoseFellowsMayHaveKeptRunning() {
+  void soDoesAnyAnswerFromOneWhosePeersMayHaveKeptRunning() {
     NodeAgent nodeAgent = canvassingHost();
     answer(nodeAgent, 0, true);
     answer(nodeAgent, 3, false);
@@ -216,16 +216,16 @@ class NodeAgentTest {
 
   /** Node 0 leads, if it has kept running. */
   private void answer(NodeAgent nodeAgent, int node, boolean trusted, Integer... against) {
-    boolean reigning = trusted && node == 0;
+    boolean leading = trusted && node == 0;
     nodeAgent.receive(
         new DirectoryProtocol.RollbackCheckReply(
-            List.of(against), trusted, 1, reigning, 0, node, round()),
+            List.of(against), trusted, 1, leading, 0, node, round()),
         context());
   }
 
-  private void answerIn(long term, boolean reigning, int node, NodeAgent nodeAgent) {
+  private void answerIn(long term, boolean leading, int node, NodeAgent nodeAgent) {
     nodeAgent.receive(
-        new DirectoryProtocol.RollbackCheckReply(List.of(), true, term, reigning, 0, node, round()),
+        new DirectoryProtocol.RollbackCheckReply(List.of(), true, term, leading, 0, node, round()),
         context());
   }
 
@@ -256,7 +256,13 @@ class NodeAgentTest {
     var nodeAgent =
         new NodeAgent(
             new NodeAgent.Setting(
-                topology, 0, member(SELF).addresses(), List.of(), List.of(), List.of()),
+                topology,
+                0,
+                member(SELF).addresses(),
+                List.of(),
+                List.of(),
+                List.of(),
+                MarkHistory.End.STOPPED),
             PlacementSettings.production(60, Optional.empty()));
     Context context = context();
     nodeAgent.start(context);

@@ -40,6 +40,7 @@ class ReshardingExecutorTest {
     new ReshardingExecutor(
             topologyStore,
             nodeLiveness,
+            new DiskSpaces(nodeLiveness, SETTINGS.patience()),
             new TaskMonitor(topologyStore, nodeLiveness, SETTINGS.patience()),
             SETTINGS)
         .giveUpOnTheDead(ignoringMarks());
@@ -53,7 +54,7 @@ class ReshardingExecutorTest {
   @Test
   void aMoveWaitsUntilTheMembersThatItKeepsKnowOfIt() {
     var directory = new DrivenDirectory(5, List.of(List.of(1, 2, 3)));
-    directory.stuckAt.put(3, directory.chart().epoch());
+    directory.stuckAt.put(3, directory.topology().epoch());
 
     long move = directory.ask(new TopologyChange.Move(0, List.of(1, 3, 4)));
     directory.pass(2);
@@ -73,19 +74,19 @@ class ReshardingExecutorTest {
 
     directory.ask(new TopologyChange.Split(0, Optional.of(100)));
 
-    assertThat(directory.chart().group(1)).isEmpty();
+    assertThat(directory.topology().group(1)).isEmpty();
   }
 
   /** A topology that has gone back may show only the founding of a child that has the slots. */
   @Test
   void aChildThatIsBeingFoundedIsDroppedOnlyOnItsParentsWord() {
     var directory = new DrivenDirectory(5, List.of(List.of(1, 2, 3)));
-    directory.stuckAt.put(3, directory.chart().epoch());
+    directory.stuckAt.put(3, directory.topology().epoch());
     directory.handedOver = true;
     long split = directory.ask(new TopologyChange.Split(0, Optional.of(100)));
     directory.dead.add(3);
     directory.pass(2 * DrivenDirectory.REPAIR_SECONDS);
-    ReplicaGroup child = directory.chart().group(1).orElseThrow();
+    ReplicaGroup child = directory.topology().group(1).orElseThrow();
     assertThat(child.task()).contains(new ReplicaGroup.Bootstrapping(0, 100));
 
     directory.hear(new Resharding.SplitDone(0, child.epoch()));
@@ -102,9 +103,9 @@ class ReshardingExecutorTest {
     directory.ask(new TopologyChange.SplitAgain(0, 100, 6));
     directory.ask(new TopologyChange.SplitAgain(1, 9000, 1));
 
-    assertThat(directory.chart().group(6).orElseThrow().task())
+    assertThat(directory.topology().group(6).orElseThrow().task())
         .contains(new ReplicaGroup.Receiving(0, 100));
-    assertThat(directory.chart().group(3).orElseThrow().task())
+    assertThat(directory.topology().group(3).orElseThrow().task())
         .contains(new ReplicaGroup.Receiving(1, 9000));
   }
 
@@ -118,7 +119,7 @@ class ReshardingExecutorTest {
     directory.ask(new TopologyChange.Split(1, Optional.of(9000)));
 
     List<Integer> children =
-        directory.chart().groups().stream().map(ReplicaGroup::id).filter(id -> id > 1).toList();
+        directory.topology().groups().stream().map(ReplicaGroup::id).filter(id -> id > 1).toList();
     assertThat(children).extracting(id -> id % 2).containsExactly(0, 1);
     assertThat(children.getFirst()).isBetween(100_000_000, Resharding.FIRST_UNRELATED_CHILD - 1);
     assertThat(children.getLast()).isGreaterThanOrEqualTo(Resharding.FIRST_UNRELATED_CHILD);

@@ -32,14 +32,15 @@ class StalledSplitTest {
   }
 
   @Test
-  void theEndOfASplitKeepsItsParentsGuests() {
+  void theEndOfASplitKeepsItsParentsJoiners() {
     directory.handedOver = true;
     directory.movesEnd = false;
     directory.dead.add(5);
     directory.pass(2 * REPAIR_SECONDS);
     directory.dead.clear();
     directory.pass(1);
-    directory.hear(new Resharding.SplitDone(0, directory.chart().group(1).orElseThrow().epoch()));
+    directory.hear(
+        new Resharding.SplitDone(0, directory.topology().group(1).orElseThrow().epoch()));
     directory.pass(1);
     assertThat(directory.outcomeOf(split)).isInstanceOf(ChangeOutcome.Split.class);
     assertThat(directory.hostsOf(0)).containsExactly(3, 4, 5, 0);

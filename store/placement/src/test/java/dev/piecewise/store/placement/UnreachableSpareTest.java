@@ -25,10 +25,10 @@ class UnreachableSpareTest {
     directory.cutOff.add(6);
     directory.dead.add(5);
     directory.pass(REPAIR_SECONDS + 3);
-    assertThat(directory.chart().shards()).filteredOn(it -> it.hosts().contains(5)).hasSize(2);
+    assertThat(directory.topology().shards()).filteredOn(it -> it.hosts().contains(5)).hasSize(2);
 
     directory.pass(2 * REPAIR_SECONDS);
-    assertThat(directory.chart().shards()).flatMap(ReplicaGroup::hosts).doesNotContain(5, 6);
+    assertThat(directory.topology().shards()).flatMap(ReplicaGroup::hosts).doesNotContain(5, 6);
   }
 
   @Test
@@ -37,7 +37,8 @@ class UnreachableSpareTest {
     long move = directory.ask(new TopologyChange.Move(0, List.of(3, 4, 6)));
     directory.pass(5 * REPAIR_SECONDS);
     directory.movesEnd = true;
-    directory.pass(1);
+    // A second for each stage.
+    directory.pass(2);
     assertThat(directory.outcomeOf(move)).isEqualTo(new ChangeOutcome.Done());
   }
 

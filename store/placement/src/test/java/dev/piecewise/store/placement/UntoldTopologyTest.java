@@ -2,14 +2,13 @@ package dev.piecewise.store.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.store.contracts.placement.DiskMark;
+import dev.piecewise.store.contracts.placement.DiskVerdict;
+import dev.piecewise.store.contracts.placement.Identity;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.contracts.placement.Topology;
-import dev.piecewise.store.contracts.placement.Witness;
-import dev.piecewise.store.contracts.placement.WitnessRecord;
+import dev.piecewise.store.contracts.placement.TopologyRecord;
 import dev.piecewise.store.placement.checks.PlacementScenario;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -28,55 +27,26 @@ class UntoldTopologyTest {
 
   private final DrivenNode running = new DrivenNode(FOUNDING);
 
-  UntoldTopologyTest() {
-    answerRead(running, FOUNDING, List.of());
-    DiskMark start = running.sent(Witness.RecordStart.class).getLast().mark();
-    running.receive(new Witness.StartRecorded(FOUNDING.witness(), start));
-  }
-
   @Test
-  void aNodeThatKeptRunningPassesItOnSoThatAnErasedDiskCounts() {
-    var erased = new DrivenNode(FOUNDING);
-    erased.restartOn(Map.of());
-    askForTopology(erased);
+  void aNodeThatKeptRunningPassesItOnSoThatAnOldDiskCounts() {
+    running.judge(DiskVerdict.CURRENT, FOUNDING);
+    var old = new DrivenNode(FOUNDING);
+    old.judge(DiskVerdict.OLD, UNTOLD);
+    askForTopology(old);
+    assertThat(old.sent(ReplicaLifecycle.ListedInTopology.class)).isEmpty();
 
-    for (int tick = 0; tick < 2 * RestartCheck.SILENT_DIRECTORY_TICKS; tick++) {
-      tick(running, List.of());
-      tick(erased, List.of());
-      askForTopology(erased);
-    }
+    running.pass(RestartCheck.SILENT_DIRECTORY_TICKS);
+    assertThat(running.sent(Identity.Get.class)).hasSize(1);
+    running.receive(new Identity.Latest(Optional.of(new TopologyRecord(2, UNTOLD))));
+    askForTopology(old);
 
-    assertThat(erased.status().chart()).isEqualTo(UNTOLD);
-    assertThat(erased.sent(ReplicaLifecycle.ListedInTopology.class)).hasSize(2);
-  }
-
-  @Test
-  void aProcessThatAnotherHasReplacedDoesNotTakeIt() {
-    for (int tick = 0; tick < 2 * RestartCheck.SILENT_DIRECTORY_TICKS; tick++) {
-      tick(running, List.of(new DiskMark(DrivenNode.ID, 50, 77, 9, 77)));
-    }
-
-    assertThat(running.sent(Witness.Read.class)).hasSize(3);
-    assertThat(running.status().chart()).isEqualTo(FOUNDING);
+    assertThat(old.status().topology()).isEqualTo(UNTOLD);
+    assertThat(old.sent(ReplicaLifecycle.ListedInTopology.class)).hasSize(2);
   }
 
   private void askForTopology(DrivenNode asker) {
-    running.receive(new DirectoryProtocol.TopologyQuery(2, asker.status().chart().epoch()));
+    running.receive(new DirectoryProtocol.TopologyQuery(2, asker.status().topology().epoch()));
     asker.receive(running.sent(DirectoryProtocol.TopologyReply.class).getLast());
     asker.finishSyncs();
-  }
-
-  private static void tick(DrivenNode node, List<DiskMark> onRecord) {
-    int reads = node.sent(Witness.Read.class).size();
-    node.pass(1);
-    if (node.sent(Witness.Read.class).size() > reads) {
-      answerRead(node, UNTOLD, onRecord);
-    }
-  }
-
-  private static void answerRead(DrivenNode node, Topology topology, List<DiskMark> marks) {
-    var record = new WitnessRecord(1, topology, marks);
-    node.receive(new Witness.Contents(FOUNDING.witness(), Optional.of(record), List.of()));
-    node.finishSyncs();
   }
 }

@@ -26,7 +26,7 @@ class ZoneTest {
 
     passAndStaySpread(directory, 3 * DrivenDirectory.REPAIR_SECONDS);
 
-    assertThat(directory.chart().hasReplicasOn(2)).isFalse();
+    assertThat(directory.topology().hasReplicasOn(2)).isFalse();
   }
 
   @Test
@@ -34,13 +34,13 @@ class ZoneTest {
     var directory = cluster("abcabc", SPREAD, Optional.empty());
     directory.dead.addAll(List.of(2, 5));
     directory.pass(3 * DrivenDirectory.REPAIR_SECONDS);
-    assertThat(directory.chart().groups())
+    assertThat(directory.topology().groups())
         .allMatch(it -> it.hosts().size() == 3 && Collections.disjoint(it.hosts(), directory.dead));
 
     directory.dead.clear();
     directory.pass(20);
 
-    assertSpread(directory.chart());
+    assertSpread(directory.topology());
   }
 
   @Test
@@ -55,19 +55,19 @@ class ZoneTest {
     directory.ask(new TopologyChange.Split(0, Optional.empty()));
 
     assertThat(directory.outcomeOf(drain)).isEqualTo(new ChangeOutcome.Done());
-    assertThat(directory.chart().groups()).hasSize(14);
-    assertSpread(directory.chart());
+    assertThat(directory.topology().groups()).hasSize(14);
+    assertSpread(directory.topology());
   }
 
   @Test
   void groupsThatWerePlacedWithoutZonesAreSpreadAndThenRest() {
     var directory = cluster("aabbcc", SPREAD, Optional.of(0));
     directory.pass(30);
-    long epoch = directory.chart().epoch();
+    long epoch = directory.topology().epoch();
 
     passAndStaySpread(directory, 30);
 
-    assertThat(directory.chart().epoch()).isEqualTo(epoch);
+    assertThat(directory.topology().epoch()).isEqualTo(epoch);
   }
 
   @Test
@@ -81,11 +81,11 @@ class ZoneTest {
 
     directory.pass(DrivenDirectory.REPAIR_SECONDS + 2);
 
-    assertThat(directory.chart().shards().stream().flatMap(it -> it.newcomers().stream()))
+    assertThat(directory.topology().shards().stream().flatMap(it -> it.newcomers().stream()))
         .hasSize(3 * shards / 8)
         .doesNotHaveDuplicates()
         .allMatch(node -> node >= 3 * shards);
-    assertSpread(directory.chart());
+    assertSpread(directory.topology());
   }
 
   private static DrivenDirectory cluster(
@@ -96,13 +96,13 @@ class ZoneTest {
   }
 
   private static int replicasOn(int node, DrivenDirectory directory) {
-    return new NodeLoads(directory.chart(), _ -> true, 3).replicasOn(node);
+    return new NodeLoads(directory.topology(), _ -> true, 3).replicasOn(node);
   }
 
   private static void passAndStaySpread(DrivenDirectory directory, int seconds) {
     for (int second = 0; second < seconds; second++) {
       directory.pass(1);
-      assertSpread(directory.chart());
+      assertSpread(directory.topology());
     }
   }
 

@@ -10,6 +10,8 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.log.model.LogPieces;
+import dev.piecewise.store.contracts.ops.EntryId;
+import dev.piecewise.store.contracts.ops.Expiry;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.model.AnyDirectory;
@@ -24,6 +26,7 @@ import dev.piecewise.store.participant.checks.ParticipantPieces;
 import dev.piecewise.store.table.checks.RealTablePieces;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
@@ -84,6 +87,36 @@ public final class BackupChecks implements Suite {
           .mapToObj(id -> once("{b}" + id, append(B, "pq"), append(F, "pq")))
           .toList();
 
+  private static final Bytes LINES = Bytes.of("{b}lines");
+  private static final Bytes NOTES = Bytes.of("{f}notes");
+
+  /** Lines on one account, across shards and within its own. Other streams come and go. */
+  private static final List<Command> STATEMENTS =
+      List.of(
+          line("{b}0", 1, note("m")),
+          line("{a}1", 2, new Op.Add(A, 1)),
+          line("{b}2", 4, note("n")),
+          line("{a}3", 8, new Op.Add(A, 1)),
+          once("{f}4", new Op.Erase(NOTES), new Op.TrimEntries(LINES, new EntryId(0, 1))),
+          line("{a}5", 16, new Op.Add(A, 1)),
+          line("{b}6", 32, note("o")),
+          line("{a}7", 64, new Op.Add(A, 1)),
+          line("{b}8", 128, new Op.Add(F, 1)));
+
+  private static final Bytes HOLD = Bytes.of("{b}hold");
+  private static final long DUE = 10;
+
+  /** A hold is captured and put off while it may end, and what it gives back is paid on. */
+  private static final List<Command> HOLDS =
+      List.of(
+          hold("{b}0", 4),
+          once("{a}1", new Op.Add(HOLD, -1, 0), new Op.Add(A, 1)),
+          once("{f}2", new Op.Set(F, Bytes.of("long")), new Op.ExpireAt(F, DUE)),
+          once("{a}3", new Op.Add(B, -1, 0), new Op.Add(A, 1)),
+          hold("{a}4", 16),
+          once("{b}5", new Op.ExpireAt(HOLD, 2 * DUE)),
+          once("{a}6", new Op.Add(HOLD, -2, 0), new Op.Add(A, 2)));
+
   @Override
   public List<Check> checks() {
     return List.of(
@@ -96,6 +129,17 @@ public final class BackupChecks implements Suite {
         check("backup.split", TRANSFERS, 1, true, 100)
             .reachesMark("inherited a subscription", "committed across a split")
             .search(Search.deep(CALM, 400, 1_600)),
+        check("backup.streams", STATEMENTS, 1, false, 100)
+            .clockReadings(10, 20)
+            .reachesMark("took an entry from beyond the cut", "read entries in several pages")
+            .search(Search.deep(CALM, 300, 1_500)),
+        check("backup.streams-split", STATEMENTS, 1, true, 100)
+            .reachesMark("inherited a subscription", "read entries in several pages")
+            .search(Search.deep(CALM, 150, 2_000)),
+        check("backup.holds", HOLDS, 1, true, 100)
+            .clockReadings(DUE, DUE + 1)
+            .reachesMark("ended a key", "inherited a subscription")
+            .search(Search.deep(CALM, 200, 1_600)),
         check("backup.split-meanwhile", DEPOSITS, 1, true, 100)
             .search(
                 Search.deep(CALM, 300, 1_200)
@@ -177,7 +221,7 @@ public final class BackupChecks implements Suite {
 
   private static Piece shard(ShardMap map, ShardMap.Owner owner) {
     return ParticipantPieces.reconciled(
-            map, owner, ParticipantPieces.withUpkeep(ParticipantPieces.ROOMY))
+            map, owner, ParticipantPieces.collectingEarly(ParticipantPieces.ROOMY))
         .and(
             RealTablePieces.stacked(
                 RealTablePieces.replicas(owner.name(), owner.nodes(), RealTablePieces.tiny(16)),
@@ -204,6 +248,20 @@ public final class BackupChecks implements Suite {
 
   private static Command once(String id, Op... ops) {
     return new Command.RunOnce(Bytes.of(id), Command.RunOnce.NO_DEADLINE, List.of(ops));
+  }
+
+  private static Command line(String id, long amount, Op other) {
+    var entry = new Op.AddEntry(LINES, B, Bytes.of(id), Bytes.of(id));
+    return once(id, new Op.Add(B, amount), entry, other);
+  }
+
+  private static Command hold(String id, long amount) {
+    var expiry = new Expiry(DUE, Optional.of(B), Optional.empty());
+    return once(id, new Op.IfAbsent(HOLD), new Op.Add(HOLD, amount), new Op.ReturnAt(HOLD, expiry));
+  }
+
+  private static Op note(String text) {
+    return new Op.AddEntry(NOTES, Bytes.EMPTY, Bytes.EMPTY, Bytes.of(text));
   }
 
   private static Op append(Bytes key, String tail) {

@@ -7,20 +7,20 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Spontaneous;
+import dev.piecewise.store.backup.BackupProtocol;
+import dev.piecewise.store.backup.BackupSink;
+import dev.piecewise.store.backup.PageMerger;
+import dev.piecewise.store.backup.RowChange;
+import dev.piecewise.store.backup.SubscriptionLost;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.shard.ScanCursors;
-import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.store.ShardMap;
-import dev.piecewise.store.server.backup.BackupProtocol;
-import dev.piecewise.store.server.backup.BackupSink;
-import dev.piecewise.store.server.backup.PageMerger;
-import dev.piecewise.store.server.backup.RowChange;
-import dev.piecewise.store.server.backup.SubscriptionLost;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -39,6 +39,8 @@ final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
 
   private record PlacedPage(Pages of, Backup.Page page) {}
 
+  private record PlacedEntries(Pages of, Backup.Entries page) {}
+
   private static final Duration PATIENCE = Duration.ofSeconds(1);
   private static final String RESEND = "resend";
 
@@ -48,7 +50,8 @@ final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
   private final int leaseTicks;
   private final int feedTicks;
   private final List<PlacedPage> pages = new ArrayList<>();
-  private final List<RowChange> changes = new ArrayList<>();
+  private final List<PlacedEntries> entryPages = new ArrayList<>();
+  private final SortedMap<Bytes, RowChange> changes = new TreeMap<>();
   private final Set<Long> sent = new TreeSet<>();
 
   /** Null between backups. */
@@ -164,6 +167,12 @@ final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
     }
     if (protocol.phase() == BackupProtocol.Phase.DONE) {
       context.mark("finished a backup");
+      if (changes.values().stream().anyMatch(it -> it.role() == RowChange.Role.LATE_ENTRY)) {
+        context.mark("took an entry from beyond the cut");
+      }
+      if (entryPages.size() > 1) {
+        context.mark("read entries in several pages");
+      }
       context.send(context.self(RESULTS), new Finished(subscriber, merge()));
       if (feedTicks > 0) {
         context.send(FeedDriver.CURSORS.at(FeedDriver.NODE), protocol.cursor());
@@ -178,20 +187,31 @@ final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
   }
 
   @Override
-  public void commit(long sequence, Subtransaction part) {
-    changes.addAll(RowChange.of(sequence, part));
+  public void entries(int firstSlot, Backup.Entries entries) {
+    entryPages.add(new PlacedEntries(new Pages(Backup.Section.KEYS, firstSlot), entries));
+  }
+
+  @Override
+  public void change(RowChange change) {
+    changes.put(change.order(changes.size()), change);
   }
 
   private List<Entry> merge() {
-    changes.sort(Comparator.comparingLong(RowChange::cursor).thenComparing(RowChange::sequence));
     var entries = new ArrayList<Entry>();
     for (Pages range : pages.stream().map(PlacedPage::of).distinct().toList()) {
       List<Backup.Page> chain =
           pages.stream().filter(it -> it.of().equals(range)).map(PlacedPage::page).toList();
+      List<Backup.EntryRow> entryRows =
+          entryPages.stream()
+              .filter(it -> it.of().equals(range))
+              .flatMap(it -> it.page().rows().stream())
+              .toList();
       var merger =
           new PageMerger(
-              chain.iterator(), (name, content) -> entries.add(new Entry(name, content)));
-      changes.stream()
+              chain.iterator(),
+              entryRows.iterator(),
+              (name, content) -> entries.add(new Entry(name, content)));
+      changes.values().stream()
           .filter(it -> it.section() == range.section())
           .filter(it -> it.cursor() >= ScanCursors.startOf(range.firstSlot()))
           .filter(it -> it.cursor() < chain.getLast().next())
@@ -205,6 +225,7 @@ final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
   private void end(Context context) {
     protocol = null;
     pages.clear();
+    entryPages.clear();
     changes.clear();
     sent.clear();
     context.cancel(RESEND);

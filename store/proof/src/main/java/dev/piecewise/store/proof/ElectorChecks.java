@@ -44,9 +44,7 @@ final class ElectorChecks {
   static List<Check> all() {
     return List.of(
         duringARepair(sites(4, List.of(SPARE))),
-        duringARepair(sites(4, List.of(SPARE)).stagingMoves()),
         withoutASpare(sites(4, List.of(0))),
-        withoutASpare(sites(4, List.of(0)).stagingMoves()),
         duringASplit(),
         directorysOwnMove(),
         twoDeadNewcomers("two-newcomers", SHARD),
@@ -55,13 +53,7 @@ final class ElectorChecks {
   }
 
   private static Check duringARepair(PlacementScenario sites) {
-    return check(
-        sites.variantOf("repair"),
-        sites,
-        List.of(),
-        List.of(SHARD),
-        List.of(VICTIM),
-        victimIsDropped());
+    return check("repair", sites, List.of(), List.of(SHARD), List.of(VICTIM), victimIsDropped());
   }
 
   /**
@@ -82,7 +74,7 @@ final class ElectorChecks {
                                     it ->
                                         it.members().isDemoted(SPARE) && doesWithoutTheVictim(it))),
                 ONWARDS);
-    return store("aimed-anew", sites(5, List.of(0)).stagingMoves(), List.of())
+    return store("aimed-anew", sites(5, List.of(0)), List.of())
         .finishes(
             "the shard serves on its voters, unless one of them or a third node has died",
             view ->
@@ -105,8 +97,7 @@ final class ElectorChecks {
             .then("a newcomer is dead", isCopying.and(view -> dead(view).contains(SPARE)), DEATH)
             .then("so is the other", isCopying.and(view -> dead(view).equals(newcomers)), DEATH);
     var move = new TopologyChange.Move(group, List.of(0, SPARE, SPARE + 1));
-    return store(
-            name, PlacementScenario.of(5, MEMBERS, List.of(MEMBERS)).stagingMoves(), List.of(move))
+    return store(name, PlacementScenario.of(5, MEMBERS, List.of(MEMBERS)), List.of(move))
         .finishes(
             "the members serve, unless one has died too, or the newcomers had caught up",
             view ->
@@ -139,13 +130,7 @@ final class ElectorChecks {
         victimIsDead()
             .then("a repair has begun", isCopying, ONWARDS)
             .then("the spare is dead", isCopying.and(view -> dead(view).contains(SPARE)), DEATH);
-    return check(
-        sites.variantOf("no-spare"),
-        sites,
-        List.of(),
-        List.of(SHARD),
-        List.of(VICTIM, SPARE),
-        abandoned);
+    return check("no-spare", sites, List.of(), List.of(SHARD), List.of(VICTIM, SPARE), abandoned);
   }
 
   /** The directory dies with the victim, so the topology shows the split for good. */
@@ -196,7 +181,9 @@ final class ElectorChecks {
 
   private static Check store(String name, PlacementScenario sites, List<TopologyChange> changes) {
     return Check.named("store.electors." + name)
-        .of(ReshardingChecks.store(sites, PlacementScenario.CALM, RaftPieces.DEMOTING))
+        .of(
+            ReshardingChecks.store(
+                sites, PlacementScenario.CALM, StackSettings.withLog(RaftPieces.DEMOTING)))
         .within(
             PlacementPieces.anyOperator(sites.nodes(), changes, 1)
                 .watchedBy("dead nodes", DeadNodes::new))

@@ -5,6 +5,7 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Monitor;
+import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
@@ -13,6 +14,7 @@ import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
+import dev.piecewise.store.contracts.placement.model.IdentityModel.Witnesses;
 import dev.piecewise.store.contracts.placement.model.PlacementPieces;
 import dev.piecewise.store.contracts.placement.model.TopologyAgreementMonitor;
 import dev.piecewise.store.placement.DirectoryProtocol;
@@ -45,13 +47,15 @@ final class FormerReplicaChecks {
   static List<Check> all() {
     return List.of(
         afterAMove(SITES),
-        afterAMove(SITES.stagingMoves()),
         duringAMoveBack(SITES),
-        duringAMoveBack(SITES.stagingMoves()),
         duringGrowth(GROWING),
-        duringGrowth(GROWING.stagingMoves()),
         afterGrowth("store.former-sole-member", FORMER, "three"),
         afterGrowth("store.former-sole-member.pair", List.of(0, 1), "two"));
+  }
+
+  /** The store, where a disk goes back by so little that the witnesses take it for current. */
+  private static Piece unnoticed(PlacementScenario sites) {
+    return ReshardingChecks.store(sites.witnessedBy(Witnesses.BLIND), PlacementScenario.CALM);
   }
 
   /** One old disk is enough if it names its own node as the only member. */
@@ -63,7 +67,7 @@ final class FormerReplicaChecks {
             PlacementScenario.of(size, List.of(0), List.of(List.of(0))).founding(), size, 0);
     Predicate<View> hasGrown = view -> hasSettled(members, members.subList(1, size), view);
     return Check.named(name)
-        .of(ReshardingChecks.store(placementScenario, PlacementScenario.CALM))
+        .of(unnoticed(placementScenario))
         .within(
             PlacementPieces.anyOperator(placementScenario.nodes(), List.of(), 0)
                 .watchedBy("restored nodes", RestoredNodes::new))
@@ -88,7 +92,7 @@ final class FormerReplicaChecks {
                 FormerReplicaChecks::hasMoved,
                 Search.deep(BOUNDS, 200, 6_000),
                 2);
-    return Check.named(sites.variantOf("store.former-replicas"))
+    return Check.named("store.former-replicas")
         .of(ReshardingChecks.store(sites, PlacementScenario.CALM))
         .within(
             PlacementPieces.anyOperator(SITES.nodes(), moves, 1)
@@ -120,8 +124,8 @@ final class FormerReplicaChecks {
     Search restoring =
         Search.deep(BOUNDS.crashes(5).damagedDisks(5), 20_000, 12)
             .from(begun, FormerReplicaChecks::isMovingBack, Search.deep(BOUNDS, 200, 6_000), 2);
-    return Check.named(sites.variantOf("store.former-replicas.moved-back"))
-        .of(ReshardingChecks.store(sites, PlacementScenario.CALM))
+    return Check.named("store.former-replicas.moved-back")
+        .of(unnoticed(sites))
         .within(
             PlacementPieces.anyOperator(SITES.nodes(), moves, 1)
                 .watchedBy("restored nodes", RestoredNodes::new))
@@ -140,7 +144,7 @@ final class FormerReplicaChecks {
                     4));
   }
 
-  /** The topology has the former nodes as guests, and no log has them as members yet. */
+  /** The topology has the former nodes as joiners, and no log has them as members yet. */
   private static boolean isMovingBack(View view) {
     Topology latest = view.only(TopologyAgreementMonitor.class).latest();
     return view.only(AnyOperator.class).outcomes().size() == GROUPS.size()
@@ -166,8 +170,8 @@ final class FormerReplicaChecks {
                     .orElseThrow()
                     .task()
                     .isPresent();
-    return Check.named(placementScenario.variantOf("store.former-sole-member.mid-move"))
-        .of(ReshardingChecks.store(placementScenario, PlacementScenario.CALM))
+    return Check.named("store.former-sole-member.mid-move")
+        .of(unnoticed(placementScenario))
         .within(
             PlacementPieces.anyOperator(placementScenario.nodes(), List.of(), 0)
                 .watchedBy("restored nodes", RestoredNodes::new))
@@ -187,7 +191,9 @@ final class FormerReplicaChecks {
 
     @Override
     public void observe(Event event) {
-      if (event instanceof Event.Crashed(int node, _) && FORMER.contains(node)) {
+      if (event instanceof Event.Crashed(int node, Crash crash)
+          && crash == Crash.OLDER_DISK
+          && FORMER.contains(node)) {
         nodes.add(node);
       }
     }
@@ -231,6 +237,6 @@ final class FormerReplicaChecks {
         view.durableDisk(DirectoryProtocol.HOST.at(node)).entrySet().stream()
             .map(row -> new Disk.Row(row.getKey(), row.getValue()))
             .toList();
-    return DirectoryRows.chartIn(rows, Topology.NONE);
+    return DirectoryRows.topologyIn(rows, Topology.NONE);
   }
 }

@@ -14,8 +14,8 @@ import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.SplitTransfer;
+import dev.piecewise.store.participant.StoredVote;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.table.TableBatch;
@@ -30,13 +30,13 @@ import java.util.Set;
  * logs.
  */
 final class LogPositionMonitor implements Monitor {
-  private record Row(int shard, Bytes key) {}
+  private record Cast(int shard, AttemptId attempt) {}
 
   /** For each shard, how many commands are committed. */
   private final Map<Integer, Long> committed = new HashMap<>();
 
-  /** The position at which each row was first written. */
-  private final Map<Row, Long> written = new HashMap<>();
+  /** The position at which each vote was first logged. */
+  private final Map<Cast, Long> written = new HashMap<>();
 
   /** Reads are answered with votes too, but log none. */
   private final Set<AttemptId> prepared = new HashSet<>();
@@ -126,7 +126,7 @@ final class LogPositionMonitor implements Monitor {
       case Shard.Decide decide -> seen(message, decide.dependencies());
       case SplitTransfer.SplitChunk chunk -> seen(message, chunk.dependencies());
       case SplitTransfer.ChunkAck ack -> seen(message, List.of(ack.position()));
-      case Log.Propose(_, TableBatch tableBatch) -> seen(tableBatch, tableBatch.cited());
+      case Log.Propose(_, TableBatch tableBatch) -> seen(tableBatch, tableBatch.dependencies());
       default -> {}
     }
   }
@@ -134,8 +134,10 @@ final class LogPositionMonitor implements Monitor {
   private void applied(int shard, long position, TableBatch tableBatch) {
     committed.merge(shard, position, Math::max);
     for (Disk.Change change : tableBatch.changes()) {
-      if (change instanceof Disk.Put(Bytes key, _)) {
-        written.merge(new Row(shard, key), position, Math::min);
+      if (change instanceof Disk.Put(Bytes key, Object value)) {
+        for (StoredVote vote : StoredVote.in(key, value)) {
+          written.merge(new Cast(shard, vote.attempt()), position, Math::min);
+        }
       }
     }
   }
@@ -151,7 +153,7 @@ final class LogPositionMonitor implements Monitor {
   }
 
   private void requireVote(AttemptId attemptId, LogDependency place) {
-    Long position = written.get(new Row(place.shard(), RowKeys.vote(attemptId)));
+    Long position = written.get(new Cast(place.shard(), attemptId));
     Require.that(
         position != null && position <= place.position(), "a yes is logged by its position");
   }

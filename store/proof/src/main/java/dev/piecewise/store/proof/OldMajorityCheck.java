@@ -7,8 +7,9 @@ import dev.piecewise.checker.Search;
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.model.IdentityModel;
+import dev.piecewise.store.contracts.placement.model.IdentityModel.Witnesses;
 import dev.piecewise.store.contracts.placement.model.PlacementPieces;
-import dev.piecewise.store.contracts.placement.model.WitnessModel;
 import dev.piecewise.store.placement.checks.OldDiskMonitor;
 import dev.piecewise.store.placement.checks.PlacementScenario;
 import java.util.List;
@@ -16,11 +17,12 @@ import java.util.stream.Stream;
 
 /**
  * The whole store on three nodes, of which any go back to older disks at the same moment. The
- * witness does not. Once two of those disks lack a mark that it has, no replica on them counts.
+ * witnesses do not. Once two disks have gone back, no replica on them counts.
  */
 final class OldMajorityCheck {
   private static final List<Integer> NODES = StoreScenario.NODES;
-  private static final PlacementScenario SITES = PlacementScenario.of(3, NODES, List.of(NODES));
+  private static final PlacementScenario SITES =
+      PlacementScenario.of(3, NODES, List.of(NODES)).witnessedBy(Witnesses.SOUND);
   private static final Bounds BOUNDS = Bounds.standard().duplicates(20).inFlight(120);
 
   private OldMajorityCheck() {}
@@ -29,7 +31,7 @@ final class OldMajorityCheck {
     Search marking = Search.deep(BOUNDS, 200, 2_000);
     Search restoring =
         Search.deep(BOUNDS.crashes(3).damagedDisks(3), 20_000, 6)
-            .from("the witness has every node's mark", OldMajorityCheck::hasMarks, marking, 3);
+            .from("the directory has served", OldMajorityCheck::hasServed, marking, 3);
     return Check.named("store.old-majority")
         .of(
             ReshardingChecks.store(SITES, PlacementScenario.CALM)
@@ -48,15 +50,12 @@ final class OldMajorityCheck {
                 .from("most disks are behind", view -> old(view).size() >= 2, restoring, 8));
   }
 
-  private static boolean hasMarks(View view) {
-    return view.only(WitnessModel.class)
-        .latestAt(SITES.founding().witness())
-        .filter(record -> record.marks().size() == NODES.size())
-        .isPresent();
+  private static boolean hasServed(View view) {
+    return view.only(IdentityModel.class).latest().isPresent();
   }
 
   private static List<Integer> old(View view) {
-    return NODES.stream().filter(node -> OldDiskMonitor.lacksARecordedMark(node, view)).toList();
+    return NODES.stream().filter(node -> OldDiskMonitor.hasGoneBack(node, view)).toList();
   }
 
   private static boolean isAnyTrusted(View view) {

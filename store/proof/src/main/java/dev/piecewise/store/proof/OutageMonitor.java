@@ -5,17 +5,13 @@ import dev.piecewise.checker.Monitor;
 import dev.piecewise.checker.View;
 import java.util.TreeSet;
 
-/** Which nodes have crashed, and whether any of them has come back. */
+/** Whether any node that has crashed has come back. */
 final class OutageMonitor implements Monitor {
   private final TreeSet<Integer> crashed = new TreeSet<>();
   private boolean isOver;
 
   static boolean noNodeIsBack(View view) {
     return !view.only(OutageMonitor.class).isOver;
-  }
-
-  static boolean hasCrashed(int node, View view) {
-    return view.only(OutageMonitor.class).crashed.contains(node);
   }
 
   @Override

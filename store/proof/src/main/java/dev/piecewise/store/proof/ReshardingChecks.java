@@ -52,6 +52,8 @@ final class ReshardingChecks {
   static final PlacementScenario SITES =
       PlacementScenario.of(4, StoreScenario.NODES, List.of(StoreScenario.NODES, List.of(1, 2, 3)));
   private static final int MOST_SHARDS = 6;
+  private static final PlacementSettings.Patience BALANCING =
+      new PlacementSettings.Patience(12, 12, Optional.of(4), true);
   static final Bounds STORM =
       Bounds.standard().crashes(3).damagedDisks(2).duplicates(100).mishaps(8).inFlight(120);
 
@@ -69,23 +71,28 @@ final class ReshardingChecks {
 
   static List<Check> checks() {
     return List.of(
-        promises("store.resharding", SITES, PlacementScenario.CALM)
-            .search(Search.deep(STORM, 40, 20_000)),
-        promises("store.staged-moves.promises", SITES.stagingMoves(), PlacementScenario.CALM)
+        promises("store.resharding", store(SITES, PlacementScenario.CALM))
             .reachesMark("newcomers caught up")
+            .search(Search.deep(STORM, 40, 20_000)),
+        promises("store.as-a-node.promises", asANode())
+            .reachesMark("thinned a vote", "forgot votes")
             .search(Search.deep(STORM, 20, 20_000)),
-        progress("store.staged-moves.progress", SITES.stagingMoves())
-            .search(Search.deep(STORM, 12, 4_000)),
-        withInvariants(promises("whole.resharding", SITES, PlacementScenario.RESTLESS))
+        progress("store.as-a-node.progress", asANode()).search(Search.deep(STORM, 6, 12_000)),
+        withInvariants(promises("whole.resharding", store(SITES, PlacementScenario.RESTLESS)))
             .reachesMark("repair begun")
             .search(Search.deep(STORM, 12, 20_000))
             .control(),
         positions().search(Search.deep(STORM, 12, 20_000)),
-        progress("store.tidy-resharding", SITES).search(Search.deep(STORM, 12, 4_000)),
-        withInvariants(progress("whole.resharding-progress", SITES))
+        progress("store.tidy-resharding", store(SITES, PlacementScenario.CALM))
+            .search(Search.deep(STORM, 12, 4_000)),
+        withInvariants(progress("whole.resharding-progress", store(SITES, PlacementScenario.CALM)))
             .reachesMark("shard split", "shard moved")
             .search(Search.deep(STORM, 12, 5_000))
             .control());
+  }
+
+  private static Piece asANode() {
+    return store(SITES, BALANCING, StackSettings.COMPLETE).and(DiskGauge.on(SITES.nodes()));
   }
 
   private static Check withInvariants(Check check) {
@@ -104,11 +111,8 @@ final class ReshardingChecks {
         .toList();
   }
 
-  private static Check promises(
-      String name, PlacementScenario sites, PlacementSettings.Patience patience) {
-    return check(
-            name,
-            PlacementScenario.showingOnly(Placement.DESK, store(sites, patience).and(clients())))
+  private static Check promises(String name, Piece store) {
+    return check(name, PlacementScenario.showingOnly(Placement.DESK, store.and(clients())))
         .refines(PlacementPieces.model(SITES.founding(), SITES.replicas()))
         .reaches(
             "after a crash and three changes, a read finds four transactions",
@@ -125,8 +129,8 @@ final class ReshardingChecks {
     return LogPositionMonitor.addTo(check("store.log-positions", store.and(clients())));
   }
 
-  private static Check progress(String name, PlacementScenario sites) {
-    return check(name, store(sites, PlacementScenario.CALM).and(clients()))
+  private static Check progress(String name, Piece store) {
+    return check(name, store.and(clients()))
         .patience(100_000)
         .finishes(
             "every change and request has its outcome, and each node runs just its replicas",
@@ -171,24 +175,22 @@ final class ReshardingChecks {
   }
 
   static Piece store(PlacementScenario placementScenario, PlacementSettings.Patience patience) {
-    return store(placementScenario, patience, RaftPieces.TINY);
+    return store(placementScenario, patience, StackSettings.SMALL);
   }
 
   static Piece store(
       PlacementScenario placementScenario,
       PlacementSettings.Patience patience,
-      ReplicationSettings settings) {
+      StackSettings settings) {
     Piece coordinators =
         CoordinatorPieces.real(
-            StoreScenario.COORDINATORS,
-            placementScenario.founding().map(),
-            CoordinatorPieces.PATIENT);
+            StoreScenario.COORDINATORS, placementScenario.founding().map(), settings.coordinator());
     Piece all =
         placementScenario
             .placementWithTenants(patience, ReshardingChecks::readersOn)
             .and(PlacementScenario.nobodyWatching())
             .and(placementScenario.witness())
-            .and(ShardPieces.promising(participants(placementScenario), Map.of()))
+            .and(ShardPieces.promising(participants(placementScenario, settings), Map.of()))
             .and(belowParticipants(placementScenario, settings))
             .and(
                 StorePieces.promising(coordinators, false)
@@ -203,29 +205,27 @@ final class ReshardingChecks {
 
   /** The machines that hosts create, with no monitor, and the fetcher of each node. */
   static Piece replicas(PlacementScenario placementScenario) {
-    return participants(placementScenario)
-        .and(belowParticipants(placementScenario, RaftPieces.TINY));
+    return participants(placementScenario, StackSettings.SMALL)
+        .and(belowParticipants(placementScenario, StackSettings.SMALL));
   }
 
   private static Piece belowParticipants(
-      PlacementScenario placementScenario, ReplicationSettings settings) {
+      PlacementScenario placementScenario, StackSettings settings) {
     return ParticipantPieces.fetchers(placementScenario.nodes(), RecoveryPointFetcher.NAME)
-        .and(tables())
-        .and(logs(placementScenario, settings));
+        .and(RealTablePieces.replicas("", List.of(), settings.table()))
+        .and(logs(placementScenario, settings.log()));
   }
 
-  private static Piece participants(PlacementScenario placementScenario) {
-    Piece piece = UnmonitoredShards.participants(placementScenario.founding().map());
+  private static Piece participants(PlacementScenario placementScenario, StackSettings settings) {
+    Piece piece =
+        ParticipantPieces.unstarted(
+            placementScenario.founding().map(), settings.participant(), RecoveryPointFetcher.NAME);
     for (int shard = 0; shard < MOST_SHARDS; shard++) {
       for (int node : placementScenario.nodes()) {
         piece = piece.reserve(Shard.at(node, shard), Map.of());
       }
     }
     return piece;
-  }
-
-  private static Piece tables() {
-    return RealTablePieces.replicas("", List.of(), RealTablePieces.tiny(3));
   }
 
   private static Piece logs(PlacementScenario placementScenario, ReplicationSettings settings) {

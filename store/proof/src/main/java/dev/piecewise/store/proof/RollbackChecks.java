@@ -12,8 +12,8 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.model.IdentityModel.Witnesses;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
@@ -23,9 +23,6 @@ import dev.piecewise.store.contracts.store.model.StorePieces;
 import dev.piecewise.store.coordinator.CoordinatorSettings;
 import dev.piecewise.store.coordinator.checks.CoordinatorPieces;
 import dev.piecewise.store.participant.Participant;
-import dev.piecewise.store.placement.DirectoryProtocol;
-import dev.piecewise.store.placement.DirectoryRows;
-import dev.piecewise.store.placement.MarkHistory;
 import dev.piecewise.store.placement.checks.PlacementScenario;
 import dev.piecewise.store.replication.RaftEntry;
 import dev.piecewise.store.replication.Replica;
@@ -33,11 +30,9 @@ import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.replication.Replication;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -94,7 +89,7 @@ final class RollbackChecks {
         three
             .check("group-of-three")
             .reachesMark(OBJECTED)
-            .search(three.afterLosing(Stage.CITED, 200)),
+            .search(three.afterLosing(Stage.DEPENDED_ON, 200)),
         three
             .check("group-of-three-goes-on")
             .reaches("the group is led again from its disks", three::isLedAfterARestart)
@@ -122,7 +117,8 @@ final class RollbackChecks {
 
   private Check check(String name, CoordinatorSettings settings) {
     int front = holders.size();
-    var sites = PlacementScenario.of(front + 1, List.of(front), shards);
+    var sites =
+        PlacementScenario.of(front + 1, List.of(front), shards).witnessedBy(Witnesses.BLIND);
     List<Ref<Store.Request>> coordinator = List.of(Store.COORDINATOR.at(front));
     Piece store =
         sites
@@ -250,18 +246,8 @@ final class RollbackChecks {
     return view.only(FirstTransaction.class).votes.stream()
         .filter(vote -> vote.shard() == 0)
         .flatMap(vote -> replicasOf(0, view).stream().filter(it -> it.stored() < vote.position()))
-        .filter(it -> hasItsLastMark(it.node(), view))
         .filter(it -> !it.trusted() && !it.refilling() && !it.history().origins().isEmpty())
         .count();
-  }
-
-  private static boolean hasItsLastMark(int node, View view) {
-    DiskMark shown = view.only(FirstTransaction.class).marks.get(node);
-    return shown != null
-        && view.durableDisk(DirectoryProtocol.HOST.at(node)).get(DirectoryRows.MARKS)
-            instanceof MarkHistory history
-        && history.starts().stream()
-            .anyMatch(it -> it.start() == shown.start() && it.count() >= shown.count());
   }
 
   /** A log from before that asks no other shard, so that a new one needs only its own nodes. */
@@ -294,7 +280,7 @@ final class RollbackChecks {
     /** A shard has been told to commit it. */
     COMMITTED,
     /** Another shard has stored a command that depends on the first shard's vote. */
-    CITED
+    DEPENDED_ON
   }
 
   private static final class FirstTransaction implements Monitor {
@@ -303,10 +289,6 @@ final class RollbackChecks {
     /** The position of each shard's first yes. */
     private final List<LogDependency> votes = new ArrayList<>();
 
-    /** The last that each node showed before its first crash. */
-    private final Map<Integer, DiskMark> marks = new HashMap<>();
-
-    private final Set<Integer> crashed = new HashSet<>();
     private Stage stage = Stage.BEGUN;
 
     @Override
@@ -323,16 +305,11 @@ final class RollbackChecks {
         }
         case Event.Delivered(_, Shard.Decide decide)
             when decide.commit() && writing.contains(decide.attempt()) ->
-            stage = stage == Stage.CITED ? stage : Stage.COMMITTED;
+            stage = stage == Stage.DEPENDED_ON ? stage : Stage.COMMITTED;
         case Event.Sent(_, Log.Apply(_, Log.HasDependencies command), _)
             when stage == Stage.COMMITTED
-                && command.cited().stream().anyMatch(it -> it.shard() == 0) ->
-            stage = Stage.CITED;
-        case Event.Sent(_, DirectoryProtocol.Heartbeat beat, _) ->
-            beat.mark()
-                .filter(it -> !crashed.contains(it.node()))
-                .ifPresent(it -> marks.put(it.node(), it));
-        case Event.Crashed(int node, _) -> crashed.add(node);
+                && command.dependencies().stream().anyMatch(it -> it.shard() == 0) ->
+            stage = Stage.DEPENDED_ON;
         default -> {}
       }
     }

@@ -22,7 +22,7 @@ final class SingleDamageAssumption implements Monitor {
         .allMatch(owner -> counts(node, owner.name(), view));
   }
 
-  /** The same where groups come and go, by the latest chart. */
+  /** The same where groups come and go, by the latest topology. */
   static boolean areDone(View view, Topology topology) {
     int node = view.only(SingleDamageAssumption.class).lastDamaged;
     return (node == Log.NOBODY || !topology.equals(Topology.NONE))

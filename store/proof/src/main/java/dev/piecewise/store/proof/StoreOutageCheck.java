@@ -15,8 +15,9 @@ import dev.piecewise.store.replication.Replica;
 import java.util.List;
 
 /**
- * The real stack serves the clients of its healthy nodes, while a node stays stopped, a disk hung
- * or a link cut. All clients want the same keys, so none may stay locked by the others' attempts.
+ * The real stack serves the clients of its healthy nodes, while a node stays stopped or a disk
+ * hung. No link stays cut, since the runtime goes round it. All clients want the same keys, so none
+ * may stay locked by the others' attempts.
  */
 final class StoreOutageCheck {
   private static final List<Integer> NODES = StoreScenario.NODES;
@@ -42,8 +43,6 @@ final class StoreOutageCheck {
       List<Integer> others = List.of(next, last);
       check = despite(check, Outage.stoppedNode(node), "node " + node + " is stopped", others);
       check = despite(check, Outage.hungDisk(node), "the disk of node " + node + " hangs", others);
-      String cut = "node %d cannot reach node %d".formatted(node, next);
-      check = despite(check, Outage.cutLink(node, next), cut, List.of(last));
     }
     return check;
   }

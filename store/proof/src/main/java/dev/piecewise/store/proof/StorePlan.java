@@ -19,15 +19,15 @@ import dev.piecewise.store.contracts.table.model.AnyTableClient;
 import dev.piecewise.store.contracts.table.model.TablePieces;
 import dev.piecewise.store.coordinator.checks.CoordinatorChecks;
 import dev.piecewise.store.coordinator.checks.CoordinatorPieces;
+import dev.piecewise.store.frontend.connection.checks.ConnectionChecks;
+import dev.piecewise.store.frontend.connection.model.AnySocket;
+import dev.piecewise.store.frontend.connection.model.ConnectionPieces;
 import dev.piecewise.store.participant.checks.ParticipantChecks;
 import dev.piecewise.store.participant.checks.ParticipantPieces;
 import dev.piecewise.store.placement.checks.PlacementChecks;
 import dev.piecewise.store.placement.checks.PlacementScenario;
 import dev.piecewise.store.replication.checks.RaftPieces;
 import dev.piecewise.store.replication.checks.ReplicationChecks;
-import dev.piecewise.store.server.connection.checks.ConnectionChecks;
-import dev.piecewise.store.server.connection.model.AnySocket;
-import dev.piecewise.store.server.connection.model.ConnectionPieces;
 import dev.piecewise.store.table.checks.RealTablePieces;
 import dev.piecewise.store.table.checks.TableChecks;
 import java.util.List;
@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  * <pre>
  * replication                  refines the log model
  * table       + log model      refines the table model
- * participant + table model    refines the shard model, beside models of its fellow shards
+ * participant + table model    refines the shard model, beside models of its peer shards
  * coordinator + shard models   refines the store model: atomic and strictly serializable
  * connection  + store model    refines the connection model: what a Redis client is promised
  * placement   + table model    refines the placement model, and erases nothing that shard models need
@@ -58,7 +58,7 @@ public final class StorePlan implements Suite {
             IntegrationChecks.controls(),
             ReshardingChecks.checks(),
             RollbackChecks.all(),
-            List.of(OldMajorityCheck.check(), StoreOutageCheck.check()),
+            List.of(OldMajorityCheck.check(), ProvedRestartCheck.check(), StoreOutageCheck.check()),
             FormerReplicaChecks.all(),
             ElectorChecks.all(),
             StaleRecordChecks.all())
@@ -123,6 +123,10 @@ public final class StorePlan implements Suite {
             "lets every election go on, as placement does while one disk at most is damaged;"
                 + " store.rollback runs the real one")
         .assuming(
+            RaftPieces.diskProofs(SHARD, NODES),
+            "proves only intact disks, as identity.proved-starts and identity.stand-ins show of the"
+                + " real identity")
+        .assuming(
             ParticipantPieces.instantFetchers(NODES, SHARD),
             "knows the recovery points in a few exhaustive searches, where none changes; all others"
                 + " run the real one")
@@ -145,7 +149,8 @@ public final class StorePlan implements Suite {
                 + " real")
         .assuming(
             PlacementScenario.SMALL.witness(),
-            "stands for a folder that does not go back with the nodes' disks")
+            "stands for the witnesses and each node's identity, which the checks identity.*"
+                + " explore")
         .assuming(PlacementPieces.anyOperator(NODES, List.of(), 0), "asks for any change")
         .assuming(
             StorePieces.anyClients(COORDINATORS.subList(0, 1), List.of(List.of()), 0, false),

@@ -22,7 +22,6 @@ import dev.piecewise.store.contracts.table.model.TablePieces;
 import dev.piecewise.store.coordinator.checks.CoordinatorPieces;
 import dev.piecewise.store.coordinator.checks.DecisionValidityMonitor;
 import dev.piecewise.store.participant.ClockPoll;
-import dev.piecewise.store.participant.FollowerRelay;
 import dev.piecewise.store.participant.ParticipantSettings;
 import dev.piecewise.store.participant.SplitTransfer;
 import dev.piecewise.store.participant.checks.ParticipantPieces;
@@ -110,7 +109,6 @@ enum StoreScenario {
             Resharding.SHARD,
             SplitTransfer.PEER,
             ClockPoll.REPLICA,
-            FollowerRelay.REPLICA,
             RecoveryPointCheck.SHARD,
             RecoveryPointCheck.FETCHER,
             Store.MAP_READER);

@@ -36,7 +36,8 @@ final class UnmonitoredShards {
       UnaryOperator<Piece> watchTables) {
     Piece logs = RaftPieces.unstarted(RaftPieces.TINY);
     Piece tables = RealTablePieces.replicas("", List.of(), settings);
-    Piece participants = participants(map);
+    Piece participants =
+        ParticipantPieces.unstarted(map, ParticipantPieces.TIGHT, RecoveryPointFetcher.NAME);
     for (ShardMap.Owner shard : shards) {
       for (int node : shard.nodes()) {
         logs =
@@ -53,10 +54,5 @@ final class UnmonitoredShards {
             watchTables.apply(
                 RealTablePieces.stacked(tables, watchLogs.apply(RaftPieces.owned(logs)))))
         .hide(Table.REPLICA, Table.CLIENT, Reconciliation.SHARD, Backup.SHARD);
-  }
-
-  /** The participants of any shard. None is started. */
-  static Piece participants(ShardMap map) {
-    return ParticipantPieces.unstarted(map, ParticipantPieces.TIGHT, RecoveryPointFetcher.NAME);
   }
 }

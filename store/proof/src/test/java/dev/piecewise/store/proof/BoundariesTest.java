@@ -40,12 +40,12 @@ class BoundariesTest {
   @Test
   void aConnectionSeesTheStoreOnlyThroughItsContract() {
     knowsOnly(
-        "dev.piecewise.store.server.connection..",
+        "dev.piecewise.store.frontend.connection..",
         MACHINE,
         CHECKER,
         CONTRACTS,
-        "dev.piecewise.store.server.command..",
-        "dev.piecewise.store.server.resp..");
+        "dev.piecewise.store.frontend.command..",
+        "dev.piecewise.store.frontend.resp..");
   }
 
   @Test

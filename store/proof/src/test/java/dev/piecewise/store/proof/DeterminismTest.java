@@ -25,7 +25,7 @@ class DeterminismTest {
               "dev.piecewise.store.table..",
               "dev.piecewise.store.participant..",
               "dev.piecewise.store.coordinator..",
-              "dev.piecewise.store.server.connection.."));
+              "dev.piecewise.store.frontend.connection.."));
 
   /** Classes that are banned though their packages are not. */
   private static final Set<String> OUTSIDE_WORLD =

@@ -16,10 +16,11 @@ import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.frontend.connection.SocketProtocol;
+import dev.piecewise.store.identity.lease.IdentityControl;
+import dev.piecewise.store.node.NodeWiring;
 import dev.piecewise.store.placement.DirectoryProtocol;
 import dev.piecewise.store.replication.Raft;
-import dev.piecewise.store.server.connection.SocketProtocol;
-import dev.piecewise.store.server.node.NodeWiring;
 import dev.piecewise.store.table.SnapshotTransfer;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -61,7 +62,10 @@ class NodeMessagesTest {
           DirectoryProtocol.ReplaceDirectory.class,
           DirectoryProtocol.RestoreTopology.class,
           DirectoryProtocol.StrayTables.class,
-          DirectoryProtocol.Resume.class);
+          DirectoryProtocol.Resume.class,
+          ReplicaLifecycle.DiskVouched.class,
+          Log.DiskVouched.class,
+          IdentityControl.GenerationFound.class);
 
   private static final int BRIEF_RUNS = 16;
   private static final int BRIEF_STEPS_PER_PIECE = 500;

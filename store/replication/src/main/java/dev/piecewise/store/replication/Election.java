@@ -27,8 +27,8 @@ final class Election {
     STANDING
   }
 
-  /** Guests come after all members. They may need each other's votes, so no two may tie. */
-  private static final int FIRST_GUEST_RANK = 1 << 30;
+  /** Joiners come after all members. They may need each other's votes, so no two may tie. */
+  private static final int FIRST_JOINER_RANK = 1 << 30;
 
   /** An election takes two syncs in a row, on disks that may be just short of hanging. */
   private static final int LONGEST_RETRY_IN_PATIENCES = 4;
@@ -103,7 +103,7 @@ final class Election {
     if (mayStand()) {
       enter(Phase.POLLING);
       if (!self.isCorroborated()) {
-        log.citations().askOnce(context);
+        log.dependencyState().askOnce(context);
       }
       tellOthers(ownPoll(), context);
       onSupport(new Raft.PreVote(self.term() + 1, self.witness()), context);
@@ -210,8 +210,8 @@ final class Election {
     } else if (self.isResuming() && self.citableEnd().equals(Optional.of(outcome.end()))) {
       unchallenged = true;
       unchecked = outcome.unchecked();
-      // The cited shards' disks may have gone back since it last asked.
-      log.citations().doubt();
+      // The other shards' disks may have gone back since it last asked.
+      log.dependencyState().doubt();
       onStandingChanged(context);
     }
   }
@@ -261,6 +261,7 @@ final class Election {
     Require.that(mayStand(), "a candidate has a timer, so that a failed attempt ends");
     self.enter(self.term() + 1, context);
     enter(Phase.STANDING);
+    self.staySuspect(context);
     backOff(context);
     context.disk().sync(new ReplicaTimer.CandidacySynced(self.term()));
   }
@@ -278,6 +279,9 @@ final class Election {
 
   /** The request has just brought this replica into its term, so the vote is still free. */
   void onVoteRequest(Raft.VoteRequest request, Context context) {
+    if (self.mayYetKeepClearance()) {
+      return;
+    }
     boolean isAbandoned = isAbandonedFor(request.history(), context);
     if (isAbandoned
         || request.last().compareTo(log.furthest()) >= 0
@@ -286,6 +290,7 @@ final class Election {
       ReplicaIncarnation replicaIncarnation =
           isAbandoned ? self.witness().asBlank() : self.witness();
       var vote = new Raft.Vote(request.term(), request.incarnation(), replicaIncarnation);
+      self.staySuspect(context);
       context.disk().sync(new ReplicaTimer.VoteSynced(request.candidate(), vote));
     }
   }
@@ -358,7 +363,7 @@ final class Election {
 
   private int rank(int node) {
     int rank = log.members().everyone().indexOf(node);
-    return rank < 0 ? FIRST_GUEST_RANK + node : rank;
+    return rank < 0 ? FIRST_JOINER_RANK + node : rank;
   }
 
   private Raft.PreVoteRequest ownPoll() {

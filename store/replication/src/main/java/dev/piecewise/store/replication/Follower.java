@@ -2,6 +2,7 @@ package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Fitness;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.replication.RaftEntry.Configuration;
 import java.util.List;
@@ -132,15 +133,18 @@ final class Follower {
         context);
   }
 
+  void reportFitness(Context context) {
+    var report = new Raft.FitnessReport(self.term(), self.node(), self.fitness() == Fitness.FIT);
+    self.send(leader, report, context);
+  }
+
   void acknowledge(Context context) {
-    long matched =
-        context.isDiskHung()
-            ? Raft.AppendAccepted.DISK_HANGS
-            : Math.min(verified, log.durableIndex());
+    boolean diskHangs = context.isDiskHung();
+    long matched = diskHangs ? 0 : Math.min(verified, log.durableIndex());
     self.send(
         leader,
         new Raft.AppendAccepted(
-            self.term(), leaderIncarnation, self.witnessForLeader(), matched, round),
+            self.term(), leaderIncarnation, self.witnessForLeader(), matched, round, diskHangs),
         context);
   }
 

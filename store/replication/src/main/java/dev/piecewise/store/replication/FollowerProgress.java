@@ -17,6 +17,9 @@ final class FollowerProgress {
    */
   record News(long forgettable, long round, boolean awaited) {}
 
+  /** A report lasts for several repeats, and runs out in case the one that ends it is lost. */
+  private static final int UNFIT_BEATS = 10;
+
   private final ReplicationSettings settings;
   private final ReplicaState self;
   private final StoredLog log;
@@ -53,6 +56,9 @@ final class FollowerProgress {
 
   /** For how many more beats it counts as answering, on its word that its disk hangs. */
   private int hungBeatsLeft;
+
+  /** For how many more beats it is handed no lead, on its own word. */
+  private int unfitBeatsLeft;
 
   FollowerProgress(ReplicationSettings settings, ReplicaState self, StoredLog log, int node) {
     this.settings = settings;
@@ -99,7 +105,7 @@ final class FollowerProgress {
   /** Whether no quorum may include it, not even that of all the members. */
   boolean isExcluded() {
     return objects()
-        || (!isTrusted() && (isUnlisted() || isFenced() || awaitsGuests() || awaitsElection()));
+        || (!isTrusted() && (isUnlisted() || isFenced() || awaitsJoiners() || awaitsElection()));
   }
 
   /** Whether it may be a former member on an old disk, so that no quorum may include it. */
@@ -117,7 +123,7 @@ final class FollowerProgress {
    * Whether it may have forgotten a move, and that move's other nodes were not asked about it. A
    * leader that is not listed cannot rule one out.
    */
-  private boolean awaitsGuests() {
+  private boolean awaitsJoiners() {
     return replicaIncarnation != null
         && !voted
         && !isTrusted()
@@ -193,6 +199,14 @@ final class FollowerProgress {
     return knowsItIsTrusted() && isReachable() && appendPipeline.hasSent(index);
   }
 
+  boolean isFit() {
+    return unfitBeatsLeft == 0;
+  }
+
+  void onFitnessReport(boolean isFit) {
+    unfitBeatsLeft = isFit ? 0 : UNFIT_BEATS;
+  }
+
   void meet(ReplicaIncarnation from, Disk disk) {
     boolean isNew =
         replicaIncarnation == null || replicaIncarnation.incarnation() != from.incarnation();
@@ -251,7 +265,7 @@ final class FollowerProgress {
     if (!confirmsReads()) {
       watch(context);
     }
-    if (reply.index() == Raft.AppendAccepted.DISK_HANGS) {
+    if (reply.diskHangs()) {
       hungBeatsLeft = settings.timing().silentBeats();
       silentBeats = Math.max(silentBeats, hungBeatsLeft);
     } else {
@@ -293,8 +307,11 @@ final class FollowerProgress {
 
   void beat(News news, Context context) {
     hungBeatsLeft = Math.max(0, hungBeatsLeft - 1);
+    unfitBeatsLeft = Math.max(0, unfitBeatsLeft - 1);
     int longest = Math.max(settings.retention().graceBeats(), settings.timing().demotionBeats());
-    silentBeats = Math.min(silentBeats + 1, settings.timing().silentBeats() + longest);
+    if (silentBeats < settings.timing().silentBeats() || !context.lacksLease()) {
+      silentBeats = Math.min(silentBeats + 1, settings.timing().silentBeats() + longest);
+    }
     if (isPresumedDead() || appendPipeline.hasSent(log.commitIndex())) {
       snapshotCatchUp = null;
     } else if (snapshotCatchUp != null) {

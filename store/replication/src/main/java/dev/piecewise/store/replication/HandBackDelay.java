@@ -23,6 +23,15 @@ final class HandBackDelay {
     return timing.handBackBeats() << (node == successor ? doublings : 0);
   }
 
+  int longestBeats() {
+    return timing.handBackBeats() << timing.handBackDoublings();
+  }
+
+  /** Whether it was handed the lead, and has not been seen to lead since. */
+  boolean hasFailed(int node) {
+    return node == successor;
+  }
+
   void onHandedTo(int node) {
     doublings = Math.min(node == successor ? doublings + 1 : 1, timing.handBackDoublings());
     successor = doublings == 0 ? Log.NOBODY : node;

@@ -4,6 +4,7 @@ import static dev.piecewise.store.contracts.log.Log.NOBODY;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Fitness;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.shard.SlotRange;
@@ -14,7 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
 
-/** Leads for one term: appends, commits, confirms its reign, and clears suspects. */
+/** Leads for one term: appends, commits, confirms its leadership, and clears suspects. */
 final class Leader {
   /**
    * How long a leader whose disk hangs stays, in the silences that make a follower unreachable. A
@@ -35,8 +36,8 @@ final class Leader {
   private final long openingIndex;
 
   /**
-   * The client's latest request to confirm the reign. Every message carries it and every answer
-   * echoes it, so one exchange serves all the reads that were waiting (§6.4).
+   * The client's latest request to confirm the leadership. Every message carries it and every
+   * answer echoes it, so one exchange serves all the reads that were waiting (§6.4).
    */
   private long round;
 
@@ -148,7 +149,7 @@ final class Leader {
   }
 
   void confirm(long id, Context context) {
-    Require.ofSender(id > round, "within a reign, the ids to confirm rise");
+    Require.ofSender(id > round, "within a leadership, the ids to confirm rise");
     round = id;
     context.soon(ReplicaTimer.Plain.FLUSH);
   }
@@ -269,7 +270,9 @@ final class Leader {
   private boolean shouldRegister(
       Raft.Reply reply, FollowerProgress followerProgress, Context context) {
     Configuration last = log.lastMark();
-    if (!last.lacks(reply.from()) || reply.index() < last.epochOf(followerProgress.node())) {
+    if (reply.diskHangs()
+        || !last.lacks(reply.from())
+        || reply.index() < last.epochOf(followerProgress.node())) {
       return false;
     }
     if (followerProgress.isFenced()) {
@@ -286,6 +289,12 @@ final class Leader {
     }
   }
 
+  void onFitnessReport(Raft.FitnessReport report) {
+    if (progressTracker.at(report.node()) != null) {
+      progressTracker.at(report.node()).onFitnessReport(report.isFit());
+    }
+  }
+
   void onSuspected(int node) {
     progressTracker.at(node).onSuspected();
   }
@@ -297,7 +306,7 @@ final class Leader {
   int beat(Context context) {
     release(context);
     boolean isUnfit = !client.isWhole() || countHungBeat(context);
-    int successor = isUnfit ? reconfiguration.deputy() : reconfiguration.preferredIfReady();
+    int successor = isUnfit ? reconfiguration.deputy() : reconfiguration.successorIfDue();
     if (successor == NOBODY) {
       FollowerProgress.News news = news();
       progressTracker.all().forEach(followerProgress -> followerProgress.beat(news, context));
@@ -308,6 +317,8 @@ final class Leader {
       context.setTimer(ReplicaTimer.Plain.HEARTBEAT, timing.heartbeat());
     } else if (isUnfit) {
       context.mark("lead left to a deputy");
+    } else if (self.fitness() == Fitness.SLOW) {
+      context.mark("lead left by a slow node");
     }
     return successor;
   }
@@ -365,7 +376,7 @@ final class Leader {
         followerProgress.disown(context);
       }
     }
-    confirmReign(context);
+    confirmLeadership(context);
     moveMembers(context);
   }
 
@@ -388,7 +399,7 @@ final class Leader {
     return any;
   }
 
-  private void confirmReign(Context context) {
+  private void confirmLeadership(Context context) {
     if (roundConfirmed < round) {
       long answered = progressTracker.reachedByQuorum(round, FollowerProgress::roundAnswered);
       if (answered > roundConfirmed) {
@@ -432,7 +443,7 @@ final class Leader {
         members,
         log.lastMark().registrations(),
         log.history(),
-        log.cited(),
+        log.dependencies(),
         log.lastMark().unchecked());
   }
 

@@ -10,7 +10,10 @@ import dev.piecewise.store.replication.RaftEntry.Command;
 import java.time.Duration;
 import java.util.List;
 
-/** What the client has been told, and what it holds. It turns indexes into positions and reigns. */
+/**
+ * What the client has been told, and what it holds. It turns indexes into positions and
+ * leaderships.
+ */
 final class LogApplier {
   /** Commands of this size are worth forgetting, however few they are. */
   private static final int STEP_BYTES = 256 << 10;
@@ -45,8 +48,8 @@ final class LogApplier {
 
   private long saved;
   private int hint = NOBODY;
-  private long reigns;
-  private boolean reigning;
+  private long leaderships;
+  private boolean leading;
 
   LogApplier(ReplicationSettings settings, StoredLog log) {
     this.settings = settings;
@@ -83,12 +86,12 @@ final class LogApplier {
     return applied;
   }
 
-  boolean isReigning() {
-    return reigning;
+  boolean isLeading() {
+    return leading;
   }
 
-  boolean isIn(long reign) {
-    return reigning && reign == reigns;
+  boolean isIn(long leadership) {
+    return leading && leadership == leaderships;
   }
 
   boolean hasSaved(long position) {
@@ -137,38 +140,40 @@ final class LogApplier {
     return open && !isWhole();
   }
 
-  /** Ends any reign. */
+  /** Ends any leadership. */
   void follow(int leader, Context context) {
-    if (open && (reigning || leader != hint)) {
-      reigning = false;
+    if (open && (leading || leader != hint)) {
+      leading = false;
       hint = leader;
       tell(new Log.BecameFollower(leader), context);
     }
   }
 
-  /** Begins a reign, once the client has applied all that earlier leaders left. */
+  /** Begins a leadership, once the client has applied all that earlier leaders left. */
   void lead(int group, Context context) {
-    if (open && !reigning && applied == log.positionAt(log.lastIndex())) {
-      reigning = true;
+    if (open && !leading && applied == log.positionAt(log.lastIndex())) {
+      leading = true;
       var start =
           new LeadershipStart(
               log.end(group).orElseThrow(),
-              log.cited(),
+              log.dependencies(),
               log.history().forcedAt(),
               log.lastMark().unchecked());
-      tell(new Log.BecameLeader(++reigns, start), context);
+      tell(new Log.BecameLeader(++leaderships, start), context);
     }
   }
 
-  /** A reign's client limits its own proposals, and must hear of them before anyone else does. */
+  /**
+   * A leadership's client limits its own proposals, and must hear of them before anyone else does.
+   */
   void applyCommitted(Context context) {
     long committed = log.positionAt(log.commitIndex());
     int read = 0;
     while (isWhole()
         && applied < committed
-        && (reigning || (clientHasRoom(context) && nodeHasRoom(context)))) {
+        && (leading || (clientHasRoom(context) && nodeHasRoom(context)))) {
       long index = log.indexOf(applied + 1);
-      if (!reigning && !log.isInMemory(index) && ++read > MOST_READS) {
+      if (!leading && !log.isInMemory(index) && ++read > MOST_READS) {
         context.setTimer(ReplicaTimer.Plain.ROOM_AWAITED, READ_PAUSE);
         break;
       }
@@ -213,7 +218,7 @@ final class LogApplier {
 
   void fetch(int from, long atLeast, Context context) {
     if (open) {
-      Require.that(atLeast > applied && !reigning, "only a follower that lags is sent to fetch");
+      Require.that(atLeast > applied && !leading, "only a follower that lags is sent to fetch");
       tell(new Log.FetchSnapshot(from, atLeast), context);
       open = false;
       context.mark("fetch");
@@ -227,11 +232,11 @@ final class LogApplier {
   }
 
   void confirmed(long id, Context context) {
-    tell(new Log.LeadershipConfirmed(reigns, id), context);
+    tell(new Log.LeadershipConfirmed(leaderships, id), context);
   }
 
   void membersChanged(List<Integer> members, long epoch, Context context) {
-    tell(new Log.MembersChanged(reigns, members, epoch), context);
+    tell(new Log.MembersChanged(leaderships, members, epoch), context);
   }
 
   /** Forgets what the client has saved, but nothing beyond an index that others may need. */

@@ -14,8 +14,8 @@ import java.util.function.LongFunction;
 /**
  * The latest {@link LogDependency} of each shard in a log.
  *
- * <p>What an overwritten entry cited may be of an abandoned history. Another leader's mark follows
- * any overwriting, so each mark restates all that its log cites.
+ * <p>What an overwritten entry depended on may be of an abandoned history. Another leader's mark
+ * follows any overwriting, so each mark restates all that its log depends on.
  *
  * <p>A start reads them from the last mark and the commands after it. To bound that, they are also
  * stored now and then, as a checkpoint under the index of the last command.
@@ -43,7 +43,7 @@ final class LogDependencies {
   LogDependencies(
       RaftEntry.Configuration mark, long last, LongFunction<RaftEntry> commands, Disk disk) {
     long index = mark.index();
-    List<LogDependency> stored = mark.cited();
+    List<LogDependency> stored = mark.dependencies();
     for (Disk.Row row : disk.scan(checkpointAt(index + 1), END, 1)) {
       index = row.key().longAt(CHECKPOINT.length());
       stored = ((List<?>) row.value()).stream().map(it -> (LogDependency) it).toList();
@@ -66,7 +66,7 @@ final class LogDependencies {
     return all().stream().filter(it -> !corroborated.contains(it.shard())).toList();
   }
 
-  /** The shards of those logs that have lost what this one cites. */
+  /** The shards of those logs that have lost what this one depends on. */
   List<Integer> missingFrom(List<LogExtent> ends) {
     return ends.stream()
         .filter(end -> latest.containsKey(end.shard()) && end.lacks(latest.get(end.shard())))
@@ -109,22 +109,22 @@ final class LogDependencies {
   private void note(RaftEntry raftEntry) {
     unstoredBytes += raftEntry.sizeBytes();
     if (raftEntry instanceof RaftEntry.Command(Log.HasDependencies command)) {
-      add(command.cited());
+      add(command.dependencies());
     } else if (raftEntry instanceof RaftEntry.Configuration mark) {
       unstoredBytes = 0;
-      if (!mark.cited().equals(all())) {
+      if (!mark.dependencies().equals(all())) {
         latest.clear();
         corroborated.clear();
-        add(mark.cited());
+        add(mark.dependencies());
       }
     }
   }
 
-  private void add(List<LogDependency> cited) {
-    for (int i = 0; i < cited.size(); i++) {
-      latest.merge(cited.get(i));
+  private void add(List<LogDependency> dependencies) {
+    for (int i = 0; i < dependencies.size(); i++) {
+      latest.merge(dependencies.get(i));
       if (!corroborated.isEmpty()) {
-        corroborated.remove(cited.get(i).shard());
+        corroborated.remove(dependencies.get(i).shard());
       }
       asked = false;
     }

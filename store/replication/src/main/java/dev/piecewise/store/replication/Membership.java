@@ -76,6 +76,9 @@ public record Membership(
 
   /** Every member once, in order of preference as leader. */
   public List<Integer> everyone() {
+    if (outgoing.isEmpty()) {
+      return List.copyOf(voters);
+    }
     var everyone = new ArrayList<>(voters);
     outgoing.stream().filter(node -> !voters.contains(node)).forEach(everyone::add);
     return List.copyOf(everyone);

@@ -6,7 +6,8 @@ import java.util.Deque;
 
 /**
  * Keeps a leader's proposals to the pace that a {@link SnapshotCatchUp} allows. Those that wait are
- * in no log, and end with the reign like any that are still on their way. The client bounds them.
+ * in no log, and end with the leadership like any that are still on their way. The client bounds
+ * them.
  */
 final class ProposalThrottle {
   private final Deque<Command> waiting = new ArrayDeque<>();

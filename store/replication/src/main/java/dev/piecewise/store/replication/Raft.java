@@ -40,6 +40,9 @@ public final class Raft {
   /** From a node that is about to stop, to its own replica: hand the lead of this term over. */
   public record TransferLeadership(long term) implements Message {}
 
+  /** From a follower: for each {@code Log.SetFitness}, and to a new leader if it is not fit. */
+  public record FitnessReport(long term, int node, boolean isFit) implements Message {}
+
   /** The sender of the message that this answers is in an earlier term. */
   public record StaleTerm(long term) implements Message {}
 
@@ -61,7 +64,7 @@ public final class Raft {
    * follower needs to know rides along, and is never worth a message for each entry.
    *
    * @param forgettable no replica that the leader waits for needs the entries up to this index
-   * @param round the latest request to confirm the reign, to be echoed
+   * @param round the latest request to confirm the leadership, to be echoed
    * @param cleared the registration of the receiver, once that has committed and until it knows
    * @param history the leader's, or as much of it as the receiver may lack
    */
@@ -98,6 +101,10 @@ public final class Raft {
 
     ReplicaIncarnation from();
 
+    default boolean diskHangs() {
+      return false;
+    }
+
     /** An index that the leader's log had reached before this answer was sent. */
     long index();
   }
@@ -105,12 +112,17 @@ public final class Raft {
   /**
    * The follower durably holds the leader's log up to {@code matched}.
    *
-   * @param matched or else {@link #DISK_HANGS}, which release 0.1.0 takes for no news
+   * @param diskHangs whether a write to its disk has been waiting for seconds. It then claims
+   *     nothing
    */
   public record AppendAccepted(
-      long term, long leaderIncarnation, ReplicaIncarnation from, long matched, long round)
+      long term,
+      long leaderIncarnation,
+      ReplicaIncarnation from,
+      long matched,
+      long round,
+      boolean diskHangs)
       implements Reply {
-    static final long DISK_HANGS = -1;
 
     @Override
     public long index() {

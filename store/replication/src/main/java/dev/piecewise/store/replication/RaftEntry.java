@@ -30,7 +30,7 @@ public sealed interface RaftEntry {
    *
    * @param position how many commands there are up to this index
    * @param registrations the latest for each node, in order of node
-   * @param cited see {@link LogDependencies}
+   * @param dependencies see {@link LogDependencies}
    * @param unchecked see {@link Log.RollbackCheckResult#unchecked}
    */
   record Configuration(
@@ -40,16 +40,16 @@ public sealed interface RaftEntry {
       Membership members,
       List<IncarnationRecord> registrations,
       RecoveryHistory history,
-      List<LogDependency> cited,
+      List<LogDependency> dependencies,
       List<SlotRange> unchecked)
       implements RaftEntry {
     public Configuration {
       registrations = List.copyOf(registrations);
-      cited = List.copyOf(cited);
+      dependencies = List.copyOf(dependencies);
       unchecked = List.copyOf(unchecked);
     }
 
-    /** A mark of a log that cites nothing. */
+    /** A mark of a log that depends on nothing. */
     Configuration(
         long index,
         long term,
@@ -79,7 +79,8 @@ public sealed interface RaftEntry {
         }
       }
       all.sort(Comparator.comparing(IncarnationRecord::node));
-      return new Configuration(index, term, position, members, all, history, cited, unchecked);
+      return new Configuration(
+          index, term, position, members, all, history, dependencies, unchecked);
     }
 
     /** This mark, as an origin that this replica writes now. */
@@ -99,13 +100,13 @@ public sealed interface RaftEntry {
           members,
           registrations,
           history.then(recoveryPoint),
-          cited,
+          dependencies,
           unchecked);
     }
 
     Configuration withUnchecked(List<SlotRange> slots) {
       return new Configuration(
-          index, term, position, members, registrations, history, cited, slots);
+          index, term, position, members, registrations, history, dependencies, slots);
     }
 
     /** Whether an incarnation needs a new registration before it can be trusted. */

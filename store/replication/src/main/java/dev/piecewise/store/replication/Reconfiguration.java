@@ -2,6 +2,7 @@ package dev.piecewise.store.replication;
 
 import static dev.piecewise.store.contracts.log.Log.NOBODY;
 
+import dev.piecewise.store.contracts.log.Fitness;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -41,6 +42,9 @@ final class Reconfiguration {
 
   /** For how many heartbeats in a row the preferred leader has kept up. */
   private int steadyBeats;
+
+  /** For how many heartbeats it has led while it was slow. */
+  private int slowBeats;
 
   private boolean keepsLead;
 
@@ -184,14 +188,32 @@ final class Reconfiguration {
         .orElseThrow();
   }
 
-  /** At a heartbeat: the preferred leader, if it is time to hand back to it, or {@code NOBODY}. */
-  int preferredIfReady() {
+  /** At a heartbeat: the member to hand the lead to, or {@code NOBODY}. */
+  int successorIfDue() {
+    return self.fitness() == Fitness.SLOW ? reliefIfReady() : preferredIfReady();
+  }
+
+  /** A slow leader waits only for a member that has failed to take the lead before. */
+  private int reliefIfReady() {
+    slowBeats = Math.min(slowBeats + 1, handBackDelay.longestBeats());
+    return ableToLead()
+        .filter(node -> progressTracker.at(node).isFit() && isInStep(node))
+        .filter(node -> !handBackDelay.hasFailed(node) || slowBeats >= handBackDelay.beatsFor(node))
+        .filter(_ -> !keepsLead && isIdle())
+        .findFirst()
+        .orElse(NOBODY);
+  }
+
+  private int preferredIfReady() {
     FollowerProgress preferred = progressTracker.at(log.members().voters().getFirst());
     int handBackBeats = handBackDelay.beatsFor(log.members().voters().getFirst());
     if (preferred != null && preferred.isNewlyUnreachable()) {
       return NOBODY;
     }
-    if (handBackBeats == 0 || preferred == null || !preferred.keepsUpWith(log.commitIndex())) {
+    if (handBackBeats == 0
+        || preferred == null
+        || !preferred.isFit()
+        || !preferred.keepsUpWith(log.commitIndex())) {
       steadyBeats = 0;
       return NOBODY;
     }
@@ -206,14 +228,20 @@ final class Reconfiguration {
     return ready ? preferred.node() : NOBODY;
   }
 
-  /** A member that could serve at once in this leader's place, or {@code NOBODY}. */
+  /**
+   * A member that could serve at once in this leader's place, or {@code NOBODY}. Fit ones first.
+   */
   int deputy() {
+    return ableToLead()
+        .min(Comparator.comparing(node -> !progressTracker.at(node).isFit()))
+        .orElse(NOBODY);
+  }
+
+  private Stream<Integer> ableToLead() {
     return log.members().voters().stream()
         .filter(
             node -> node != self.node() && progressTracker.at(node).keepsUpWith(log.lastIndex()))
-        .filter(_ -> isSettled())
-        .findFirst()
-        .orElse(NOBODY);
+        .filter(_ -> isSettled());
   }
 
   private boolean isInStep(int node) {

@@ -8,6 +8,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.Fitness;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.replication.ReplicaTimer.Plain;
@@ -60,7 +61,7 @@ public final class Replica implements Machine<Object> {
         self.node(),
         self.term(),
         leader != null,
-        client.isReigning(),
+        client.isLeading(),
         leader != null ? self.node() : followed(),
         self.isTrusted(),
         log.isRefilling(),
@@ -92,7 +93,12 @@ public final class Replica implements Machine<Object> {
     }
     return leader != null || follower != null || self.isCorroborated()
         ? List.of()
-        : log.citations().uncorroborated().stream().map(LogDependency::shard).toList();
+        : log.dependencyState().uncorroborated().stream().map(LogDependency::shard).toList();
+  }
+
+  /** That of the registration by which it was last cleared, or 0 while it is a suspect. */
+  public long clearedEpoch() {
+    return self.epoch();
   }
 
   /** The last entry that this replica knows to be committed. */
@@ -171,6 +177,13 @@ public final class Replica implements Machine<Object> {
       case Plain.GATHERED -> leader.release(context);
       case Plain.RESTART_SYNCED -> restart.onSynced();
       case Plain.ROLLBACK_SYNCED -> context.send(context.self(Log.OWNER), new Log.RollbackStored());
+      case Plain.CLEARANCE_STORED -> {}
+      case Plain.CLEARANCE_ERASED -> {
+        self.clearance().onErased();
+        if (follower != null) {
+          follower.acknowledge(context);
+        }
+      }
       case Plain.ENTRIES_SYNCED -> onSynced(context);
       case ReplicaTimer.Refilled(var cleared) -> {
         log.onRefilled();
@@ -192,7 +205,7 @@ public final class Replica implements Machine<Object> {
     switch (request) {
       case Log.Open open -> {
         client.onOpen(open.applied());
-        if (self.onOpen(open) && self.isListed()) {
+        if (self.onOpen(open) && (keepsProvedClearance(context) || self.isListed())) {
           onStandingChanged(context);
         } else if (leader != null) {
           leader.advance(context);
@@ -200,15 +213,17 @@ public final class Replica implements Machine<Object> {
       }
       case Log.Applied(long position) -> client.onTaken(position);
       case Log.Checkpointed(long position) -> client.onSaved(position);
-      case Log.Propose(long reign, Object command) when client.isIn(reign) ->
+      case Log.Propose(long leadership, Object command) when client.isIn(leadership) ->
           leader.propose(command, context);
-      case Log.ConfirmLeadership(long reign, long id) when client.isIn(reign) ->
+      case Log.ConfirmLeadership(long leadership, long id) when client.isIn(leadership) ->
           leader.confirm(id, context);
-      case Log.ChangeMembers(long reign, var members, long epoch) when client.isIn(reign) ->
+      case Log.ChangeMembers(long leadership, var members, long epoch)
+          when client.isIn(leadership) ->
           leader.changeMembers(members, epoch, context);
-      case Log.KeepLeadership(long reign, boolean keep) when client.isIn(reign) ->
+      case Log.KeepLeadership(long leadership, boolean keep) when client.isIn(leadership) ->
           leader.keepLead(keep);
-      case Log.SnapshotChunkSent piece when client.isIn(piece.reign()) -> leader.onCopied(piece);
+      case Log.SnapshotChunkSent piece when client.isIn(piece.leadership()) ->
+          leader.onCopied(piece);
       case Log.Propose _,
           Log.ConfirmLeadership _,
           Log.ChangeMembers _,
@@ -239,6 +254,24 @@ public final class Replica implements Machine<Object> {
           onStandingChanged(context);
         }
       }
+      case Log.SetFitness(Fitness fitness) -> {
+        self.setFitness(fitness);
+        if (follower != null) {
+          follower.reportFitness(context);
+        }
+      }
+      case Log.TrustSince word -> {
+        self.clearance().hear(word);
+        if (keepsProvedClearance(context)) {
+          onStandingChanged(context);
+        }
+      }
+      case Log.DiskVouched(List<Integer> absent) -> {
+        if (self.awaitsAnyOf(absent) && keepsClearance(context)) {
+          context.mark("clearance kept on an operator's word");
+          onStandingChanged(context);
+        }
+      }
       case Log.DiskRolledBack() -> {
         if (self.witness().isSuspect()) {
           log.markRolledBack(context.disk());
@@ -251,28 +284,31 @@ public final class Replica implements Machine<Object> {
           context.send(context.self(Log.OWNER), new Log.HeldPosition(held, node));
         }
       }
-      case Log.DependenciesVerified(var cited) -> {
-        log.citations().corroborate(cited);
+      case Log.DependenciesVerified(var dependencies) -> {
+        log.dependencyState().corroborate(dependencies);
         if (self.isCorroborated()) {
           onStandingChanged(context);
         }
       }
+      // It answers as a suspect only if it stays one, and so asks for itself.
+      case Log.RollbackCheck _ when self.mayYetKeepClearance() -> {}
       case Log.RollbackCheck(var ends, var against, int node, long round) -> {
         List<Integer> shards =
-            Stream.concat(against.stream(), log.citations().missingFrom(ends).stream())
+            Stream.concat(against.stream(), log.dependencyState().missingFrom(ends).stream())
                 .distinct()
                 .toList();
         if (!shards.isEmpty()) {
           // A restarted replica's objection stops nobody else, so it must stop itself.
-          log.citations().doubt();
+          log.dependencyState().doubt();
+          self.staySuspect(context);
         }
-        boolean reigning = leader != null && client.isReigning();
+        boolean leading = leader != null && client.isLeading();
         var answer =
             new Log.RollbackCheckReply(
                 shards,
                 self.isTrusted(),
                 self.term(),
-                reigning,
+                leading,
                 node,
                 round,
                 Electors.excusedBy(self, log.members()));
@@ -290,6 +326,18 @@ public final class Replica implements Machine<Object> {
     }
   }
 
+  private boolean keepsProvedClearance(Context context) {
+    boolean isKept = self.clearance().isProved() && keepsClearance(context);
+    if (isKept) {
+      context.mark("clearance kept");
+    }
+    return isKept;
+  }
+
+  private boolean keepsClearance(Context context) {
+    return self.keepClearance(restart == null && client.isBackedByLog(), context);
+  }
+
   private void onDeferredCheck(Log.DeferredCheckResult outcome, Context context) {
     if (leader == null || !self.hasOrigin(outcome.origin())) {
       return;
@@ -305,7 +353,7 @@ public final class Replica implements Machine<Object> {
 
   private void force(Log.ForceRestart order, Context context) {
     boolean leaderless = leader == null && follower == null;
-    boolean due = order.salvage() ? !client.isReigning() : leaderless && client.isWhole();
+    boolean due = order.salvage() ? !client.isLeading() : leaderless && client.isWhole();
     if (due && restart == null) {
       dropRole(context);
       election.end();
@@ -330,6 +378,7 @@ public final class Replica implements Machine<Object> {
       retirement = (Log.Retire) input;
       context.send(context.self(Log.CLIENT), new Log.Closing());
     } else if (input instanceof Log.Closed) {
+      self.clearance().erase(context);
       log.erase(retirement.abandoned(), context.disk());
       context.disk().sync(Plain.ERASED);
     } else if (input.equals(Plain.ERASED)) {
@@ -380,6 +429,11 @@ public final class Replica implements Machine<Object> {
         if (leader != null && term == self.term()) {
           handOverTo(leader.deputy(context), context);
           context.mark(leader == null ? "lead transferred" : "no deputy for a transfer");
+        }
+      }
+      case Raft.FitnessReport report -> {
+        if (leader != null && report.term() == self.term()) {
+          leader.onFitnessReport(report);
         }
       }
       case Raft.TimeoutNow(long term) -> {
@@ -442,6 +496,9 @@ public final class Replica implements Machine<Object> {
       handBackDelay.onLedBy(sender);
       follower = new Follower(self, log, client, message);
       context.onSuspicion(sender, Plain.LEADER_SUSPECTED);
+      if (self.fitness() != Fitness.FIT) {
+        follower.reportFitness(context);
+      }
     }
     Require.that(
         follower.leader() == sender && follower.leaderIncarnation() == message.incarnation(),
@@ -526,11 +583,12 @@ public final class Replica implements Machine<Object> {
   /** After every input: tells the client what has changed, and lets go of what is not needed. */
   private void settle(Context context) {
     log.noteCommittedOrigin(context.disk());
+    self.storeClearance(follower != null, context);
     if (restart != null && restart.advance(context)) {
       restart = null;
       election.poll(context);
     }
-    if (leader == null || !client.isReigning()) {
+    if (leader == null || !client.isLeading()) {
       client.follow(followed(), context);
     }
     client.applyCommitted(context);

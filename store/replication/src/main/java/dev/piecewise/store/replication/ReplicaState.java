@@ -4,6 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Fitness;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
@@ -21,6 +22,8 @@ import java.util.function.Function;
  * acknowledged and that matters, and no election that it voted in before can still be won. The same
  * entry fences any earlier process with this node's id that is still running.
  *
+ * <p>A start whose disk is proved to have lost nothing goes on with its {@link KeptClearance}.
+ *
  * <p>A suspect may also have evidence of commits that its log lacks: its {@link CommitFloor}.
  *
  * <p>There is no record of a vote. A replica votes only in the act of entering a term, so it votes
@@ -30,6 +33,7 @@ final class ReplicaState {
   static final Bytes TERM = Bytes.of("term");
 
   private final StoredLog log;
+  private final KeptClearance clearance;
 
   private final int group;
 
@@ -46,6 +50,7 @@ final class ReplicaState {
 
   private boolean forced;
   private boolean isDiskInDoubt;
+  private Fitness fitness = Fitness.FIT;
 
   /** Whether it has had a quorum only with suspects, since it last had a leader. */
   private boolean resuming;
@@ -56,6 +61,7 @@ final class ReplicaState {
     node = context.self().node();
     incarnation = context.incarnation();
     term = termIn(context.disk()::get);
+    clearance = new KeptClearance(context.disk());
   }
 
   static long termIn(Function<Bytes, Object> disk) {
@@ -72,6 +78,68 @@ final class ReplicaState {
 
   long term() {
     return term;
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  KeptClearance clearance() {
+    return clearance;
+  }
+
+  private boolean isSuspect() {
+    return epoch == IncarnationRecord.NO_EPOCH;
+  }
+
+  /** Whether it has heard all that decides about a stored clearance. */
+  private boolean hasHeardOfItsDisk() {
+    return clearance.hasWord() && opening != null;
+  }
+
+  /**
+   * Takes up the stored clearance, unless the log or the client shows that something is missing.
+   * Returns whether it did.
+   */
+  boolean keepClearance(boolean isClientBacked, Context context) {
+    if (!isSuspect() || !clearance.isStored() || !hasHeardOfItsDisk()) {
+      return false;
+    }
+    if (!isClientBacked
+        || log.isRefilling()
+        || !log.lastMark().trusts(node, clearance.epoch())
+        || !floor().isHeldBy(log, context.disk())) {
+      clearance.erase(context);
+      return false;
+    }
+    epoch = clearance.epoch();
+    return true;
+  }
+
+  /** After every input: has the disk say whether this replica is trusted. */
+  void storeClearance(boolean hasLeader, Context context) {
+    if (!isSuspect()) {
+      clearance.store(epoch, context);
+    } else if (hasHeardOfItsDisk() && (hasLeader || clearance.isProved())) {
+      clearance.erase(context);
+    }
+  }
+
+  /** Only a leader can then clear it. This comes before the sync of a suspect's vote. */
+  void staySuspect(Context context) {
+    if (isSuspect()) {
+      clearance.erase(context);
+    }
+  }
+
+  /** Whether it is a suspect that may be trusted again without a leader, now or after a crash. */
+  boolean mayYetKeepClearance() {
+    return isSuspect() && clearance.mayKeep();
+  }
+
+  /** Whether an election from disks would need one of these nodes. */
+  boolean awaitsAnyOf(List<Integer> nodes) {
+    return nodes.stream().anyMatch(it -> log.members().includes(it) || electors().contains(it));
   }
 
   boolean isTrusted() {
@@ -133,6 +201,14 @@ final class ReplicaState {
     return log.isRefilling() || (isDiskInDoubt && epoch == IncarnationRecord.NO_EPOCH);
   }
 
+  Fitness fitness() {
+    return fitness;
+  }
+
+  void setFitness(Fitness now) {
+    fitness = now;
+  }
+
   void setDiskInDoubt(boolean isInDoubt) {
     isDiskInDoubt = isInDoubt;
   }
@@ -143,10 +219,11 @@ final class ReplicaState {
 
   /** Whether other shards still have what its log depends on. A running log has no such doubts. */
   boolean isCorroborated() {
-    return (epoch != IncarnationRecord.NO_EPOCH && !resuming) || log.citations().areCorroborated();
+    return (epoch != IncarnationRecord.NO_EPOCH && !resuming)
+        || log.dependencyState().areCorroborated();
   }
 
-  /** The last place of its log, if other logs may cite it. */
+  /** The last place of its log, if other logs may depend on it. */
   Optional<LogDependency> citableEnd() {
     return isShard() ? log.end(group) : Optional.empty();
   }
@@ -258,6 +335,9 @@ final class ReplicaState {
   }
 
   void send(int peer, Raft.Message message, Context context) {
+    if (isSuspect() && clearance.mayBeStored() && message instanceof Raft.Reply) {
+      return;
+    }
     context.send(context.self(Raft.PEER).on(peer), message);
   }
 }

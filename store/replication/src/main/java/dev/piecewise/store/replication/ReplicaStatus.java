@@ -18,8 +18,8 @@ import java.util.Optional;
  * @param belowFloor whether its table or the topology shows that its log lacks a commit
  * @param contradicted whether, since it last had a leader, it has met a replica with a committed
  *     command that its log lacks
- * @param uncorroborated while it has no leader, the shards that may have lost what it cites, or its
- *     own if that may have lost what others cite
+ * @param uncorroborated while it has no leader, the shards that may have lost what it depends on,
+ *     or its own if that may have lost what others depend on
  * @param unchecked the slots of the shards with which its log has yet to be compared
  * @param fetching whether its client has yet to open, or is copying another's state
  * @param forcing whether a forced restart is under way

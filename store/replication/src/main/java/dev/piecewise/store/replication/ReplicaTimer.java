@@ -17,6 +17,8 @@ sealed interface ReplicaTimer {
     /** A crash would now resume the {@link ForcedRestart}. */
     RESTART_SYNCED,
     ROLLBACK_SYNCED,
+    CLEARANCE_STORED,
+    CLEARANCE_ERASED,
     /** A retired replica has durably erased its entries. */
     ERASED
   }

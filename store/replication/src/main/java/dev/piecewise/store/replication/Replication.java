@@ -17,7 +17,8 @@ public final class Replication {
   public static final List<Interface<?>> INTERFACES = List.of(Log.REPLICA, Raft.PEER);
 
   /** The types that a replica stores, besides its client's commands. */
-  public static final List<Class<?>> STORED_TYPES = List.of(RaftEntry.class, LogDependency.class);
+  public static final List<Class<?>> STORED_TYPES =
+      List.of(RaftEntry.class, LogDependency.class, KeptClearance.Row.class);
 
   /** The pool for the entries that a node's replicas keep on disk for followers that lag. */
   public static final String KEPT_LOG = "kept log";
@@ -66,6 +67,11 @@ public final class Replication {
   /** The term on a replica's disk. */
   public static long termIn(Map<Bytes, Object> rows) {
     return ReplicaState.termIn(rows::get);
+  }
+
+  /** Whether a replica's disk says that it has been trusted. */
+  public static boolean hasClearanceIn(Map<Bytes, Object> rows) {
+    return rows.containsKey(KeptClearance.KEY);
   }
 
   /** The entry at an index on a replica's disk, or null. */

@@ -270,7 +270,7 @@ final class StoredLog {
     }
   }
 
-  List<LogDependency> cited() {
+  List<LogDependency> dependencies() {
     return logDependencies.all();
   }
 
@@ -289,7 +289,7 @@ final class StoredLog {
     return history().reachTo(end, origin -> reachSince(origin).orElseThrow());
   }
 
-  LogDependencies citations() {
+  LogDependencies dependencyState() {
     return logDependencies;
   }
 
@@ -464,7 +464,7 @@ final class StoredLog {
         before.members(),
         before.registrations(),
         before.history(),
-        cited(),
+        dependencies(),
         before.unchecked());
   }
 

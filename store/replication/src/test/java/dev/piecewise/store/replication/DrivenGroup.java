@@ -38,11 +38,11 @@ final class DrivenGroup {
   /** Unless this is null, what a node misses while it is cut off waits in it. */
   List<Runnable> delayed;
 
-  /** The group that its commands cite, if any. */
-  DrivenGroup cited;
+  /** The group that its commands depend on, if any. */
+  DrivenGroup dependency;
 
-  /** The group that cites its commands, if that is asked. */
-  DrivenGroup citing;
+  /** The group that depends on its commands, if that is asked. */
+  DrivenGroup dependent;
 
   /** Unless this is null, canvasses wait in it. */
   List<Runnable> stalledCanvasses;
@@ -126,8 +126,10 @@ final class DrivenGroup {
     private final Map<String, Long> holds = new HashMap<>();
     private Replica replica;
     private long incarnation;
-    long reign;
+    long leadership;
     long confirmed;
+
+    boolean lacksLease;
 
     /** Unless this is null, syncs wait in it. */
     private Queue<Runnable> hungSyncs;
@@ -190,7 +192,7 @@ final class DrivenGroup {
 
     void propose(Object command, int times) {
       for (int count = 0; count < times; count++) {
-        replica.receive(new Log.Propose(reign, command), this);
+        replica.receive(new Log.Propose(leadership, command), this);
         settle();
       }
     }
@@ -224,11 +226,11 @@ final class DrivenGroup {
     /** Does for the owner what a host does, in one round. */
     void askToCorroborate() {
       for (LogDependency logDependency : awaited) {
-        cited.answers.clear();
-        cited.nodes.stream()
+        dependency.answers.clear();
+        dependency.nodes.stream()
             .filter(node -> !node.cutOff)
             .forEach(node -> node.take(new Log.VerifyDependency(logDependency.origin(), id)));
-        if (cited.answers.stream().anyMatch(place -> place.covers(logDependency))) {
+        if (dependency.answers.stream().anyMatch(place -> place.covers(logDependency))) {
           take(new Log.DependenciesVerified(List.of(logDependency)));
         }
       }
@@ -236,12 +238,12 @@ final class DrivenGroup {
 
     private void canvass(LogExtent end) {
       boolean missesWrites = false;
-      if (citing != null) {
-        citing.objections.clear();
-        citing.nodes.forEach(
+      if (dependent != null) {
+        dependent.objections.clear();
+        dependent.nodes.forEach(
             node -> node.take(new Log.RollbackCheck(List.of(end), List.of(), id, 0)));
         missesWrites =
-            citing.objections.stream().anyMatch(it -> it.trusted() && !it.shards().isEmpty());
+            dependent.objections.stream().anyMatch(it -> it.trusted() && !it.shards().isEmpty());
       }
       replica.receive(new Log.RollbackCheckResult(end.end(), missesWrites), this);
     }
@@ -264,7 +266,7 @@ final class DrivenGroup {
       Node receiver = nodes.get(to.node());
       switch (message) {
         case Log.BecameLeader becameLeader -> {
-          reign = becameLeader.reign();
+          leadership = becameLeader.leadership();
           begun = becameLeader.start().position();
         }
         case Log.DependenciesUnverified(var places) -> {
@@ -344,6 +346,11 @@ final class DrivenGroup {
     @Override
     public boolean isDiskHung() {
       return hungSyncs != null;
+    }
+
+    @Override
+    public boolean lacksLease() {
+      return lacksLease;
     }
 
     @Override

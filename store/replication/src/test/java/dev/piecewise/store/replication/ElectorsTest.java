@@ -68,7 +68,7 @@ class ElectorsTest {
 
   private void moveTo(List<Integer> members, long epoch) {
     DrivenGroup.Node leader = group.leader().orElseThrow();
-    leader.take(new Log.ChangeMembers(leader.reign, members, epoch));
+    leader.take(new Log.ChangeMembers(leader.leadership, members, epoch));
     group.run();
     assertThat(group.leader().orElseThrow().status().members().everyone()).isEqualTo(members);
   }

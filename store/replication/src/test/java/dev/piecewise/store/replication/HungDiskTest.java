@@ -51,10 +51,10 @@ class HungDiskTest {
   void aLeaderThatHangsInAChangeOfMembersIsReplaced(int first, int second, int third) {
     List<Integer> wanted = List.of(first, second, third);
     group.node(0).hangDisk();
-    group.node(0).take(new Log.ChangeMembers(group.node(0).reign, wanted, 1));
+    group.node(0).take(new Log.ChangeMembers(group.node(0).leadership, wanted, 1));
     passHalfAMinute();
     DrivenGroup.Node deputy = group.leader().orElseThrow();
-    deputy.take(new Log.ChangeMembers(deputy.reign, wanted, 1));
+    deputy.take(new Log.ChangeMembers(deputy.leadership, wanted, 1));
 
     group.node(1).boot();
     group.run();
@@ -69,13 +69,26 @@ class HungDiskTest {
   @Test
   void aHungLeaderBeginsNoChangeThatNeedsItsDisk() {
     group.node(0).hangDisk();
-    group.node(0).take(new Log.ChangeMembers(group.node(0).reign, List.of(0, 1), 1));
+    group.node(0).take(new Log.ChangeMembers(group.node(0).leadership, List.of(0, 1), 1));
     passHalfAMinute();
 
     group.leader().orElseThrow().propose("after", 1);
     group.run();
 
     assertThat(group.node(1).applied).containsExactly("after");
+  }
+
+  @Test
+  void theTimeForWhichALeaderLacksItsLeaseDoesNotCountTowardsADemotion() {
+    group.node(2).cutOff = true;
+    group.node(0).suspect(2);
+    group.node(0).lacksLease = true;
+    passHalfAMinute();
+    assertThat(group.node(0).status().members().voters()).containsExactly(0, 1, 2);
+
+    group.node(0).lacksLease = false;
+    passHalfAMinute();
+    assertThat(group.node(0).status().members().voters()).containsExactly(0, 1);
   }
 
   @Test
@@ -100,7 +113,7 @@ class HungDiskTest {
     group.node(2).hangDisk();
     passHalfAMinute();
 
-    group.node(0).take(new Log.ConfirmLeadership(group.node(0).reign, 1));
+    group.node(0).take(new Log.ConfirmLeadership(group.node(0).leadership, 1));
 
     assertThat(group.node(0).confirmed).isEqualTo(1);
   }

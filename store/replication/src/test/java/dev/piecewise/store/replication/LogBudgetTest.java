@@ -207,7 +207,7 @@ class LogBudgetTest {
   /** It takes a beat, in which 10 MiB are proposed. */
   private void servePiece(int piece) {
     Bytes from = piece == 0 ? Bytes.EMPTY : Bytes.ofLong(piece);
-    leader.take(new Log.SnapshotChunkSent(leader.reign, 2, from, leader.status().applied()));
+    leader.take(new Log.SnapshotChunkSent(leader.leadership, 2, from, leader.status().applied()));
     IntStream.range(0, 10).forEach(_ -> leader.propose(numbered(proposed++), 1));
     leader.beat(1);
   }

@@ -16,28 +16,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LogDependenciesTest {
   private static final List<Integer> ALL = List.of(0, 1, 2);
 
-  private record Commit(List<LogDependency> cited) implements Log.HasDependencies {}
+  private record Commit(List<LogDependency> dependencies) implements Log.HasDependencies {}
 
   private final DrivenGroup voter = new DrivenGroup();
-  private final DrivenGroup citer = new DrivenGroup();
+  private final DrivenGroup dependent = new DrivenGroup();
   private List<Backup> beforeTheVote;
 
   @BeforeEach
   void commitAcrossBoth() {
-    citer.cited = voter;
+    dependent.dependency = voter;
     write(voter, "earlier", 1);
     beforeTheVote = backUp(voter);
     voter.node(2).cutOff = true;
     voter.node(0).propose("vote", 1);
-    write(citer, new Commit(List.of(voter.node(0).begun.after(2))), 1);
+    write(dependent, new Commit(List.of(voter.node(0).begun.after(2))), 1);
   }
 
   @Test
   void aPowerCutNeedsOnlyOneReplicaThatHoldsTheVote() {
     ALL.forEach(id -> voter.node(id).boot());
     voter.node(0).cutOff = true;
-    citer.restartAll();
-    assertThat(citer.leader()).isPresent();
+    dependent.restartAll();
+    assertThat(dependent.leader()).isPresent();
   }
 
   @Test
@@ -47,97 +47,97 @@ class LogDependenciesTest {
     voter.restartAll();
     write(voter, "later", 3);
     voter.restartAll();
-    citer.restartAll();
-    assertThat(citer.leader()).isPresent();
+    dependent.restartAll();
+    assertThat(dependent.leader()).isPresent();
   }
 
   @Test
   void aLogDoesNotGoOnIfTheVoteIsLost() {
     putTheVoterBack();
-    citer.restartAll();
-    assertThat(citer.leader()).isEmpty();
-    assertThat(citer.node(0).status().uncorroborated()).isNotEmpty();
+    dependent.restartAll();
+    assertThat(dependent.leader()).isEmpty();
+    assertThat(dependent.node(0).status().uncorroborated()).isNotEmpty();
   }
 
   @Test
   void aReplicaAsksOnceHoweverLongItWaits() {
     putTheVoterBack();
 
-    citer.restartAll();
+    dependent.restartAll();
 
-    assertThat(citer.node(0).askings).isOne();
+    assertThat(dependent.node(0).askings).isOne();
   }
 
   @Test
   void norUnderACandidateThatNeedsNoVoteOfItsOwn() {
-    citer.node(0).take(new Log.ChangeMembers(citer.node(0).reign, List.of(1, 2), 1));
+    dependent.node(0).take(new Log.ChangeMembers(dependent.node(0).leadership, List.of(1, 2), 1));
     // A newcomer that is still learning may have the longest log, and is not named in it.
-    Backup synced = citer.node(1).backUp();
-    citer.node(2).cutOff = true;
-    citer.node(1).propose("unsynced", 1);
-    citer.node(0).restore(citer.node(1).backUp());
-    citer.node(1).restore(synced);
-    citer.node(2).cutOff = false;
-    long term = citer.node(1).status().term();
+    Backup synced = dependent.node(1).backUp();
+    dependent.node(2).cutOff = true;
+    dependent.node(1).propose("unsynced", 1);
+    dependent.node(0).restore(dependent.node(1).backUp());
+    dependent.node(1).restore(synced);
+    dependent.node(2).cutOff = false;
+    long term = dependent.node(1).status().term();
     putTheVoterBack();
 
-    ALL.forEach(id -> citer.node(id).boot());
-    citer.node(0).fire(ReplicaTimer.Plain.TIMEOUT);
+    ALL.forEach(id -> dependent.node(id).boot());
+    dependent.node(0).fire(ReplicaTimer.Plain.TIMEOUT);
 
-    assertThat(ALL).allMatch(id -> citer.node(id).status().term() == term);
+    assertThat(ALL).allMatch(id -> dependent.node(id).status().term() == term);
   }
 
   @Test
   void norIfOtherCommandsHaveSinceTakenItsPosition() {
     putTheVoterBack();
     write(voter, "other", 3);
-    citer.restartAll();
-    assertThat(citer.leader()).isEmpty();
+    dependent.restartAll();
+    assertThat(dependent.leader()).isEmpty();
   }
 
   @Test
-  void aReplicaThatWasRefilledCitesWhatItsLeaderHasForgotten() {
-    write(citer, "later", 63);
-    assertThat(citer.node(0).status().forgotten()).isPositive();
-    citer.node(1).bootEmpty();
-    citer.run();
-    citer.node(1).finishCopyAt(64);
-    citer.run();
+  void aReplicaThatWasRefilledDependsOnWhatItsLeaderHasForgotten() {
+    write(dependent, "later", 63);
+    assertThat(dependent.node(0).status().forgotten()).isPositive();
+    dependent.node(1).bootEmpty();
+    dependent.run();
+    dependent.node(1).finishCopyAt(64);
+    dependent.run();
     putTheVoterBack();
-    ALL.forEach(id -> citer.node(id).boot());
-    assertThat(ALL).allMatch(id -> !citer.node(id).status().uncorroborated().isEmpty());
+    ALL.forEach(id -> dependent.node(id).boot());
+    assertThat(ALL).allMatch(id -> !dependent.node(id).status().uncorroborated().isEmpty());
   }
 
   @Test
-  void aGroupThatKeptRunningIsNotHeldToItsCitations() {
+  void aGroupThatKeptRunningIsNotHeldToItsDependencies() {
     putTheVoterBack();
-    citer.node(0).boot();
-    citer.run();
-    assertThat(citer.leader()).isPresent();
+    dependent.node(0).boot();
+    dependent.run();
+    assertThat(dependent.leader()).isPresent();
   }
 
   @Test
-  void aCitationOfAnAbandonedHistoryGoesWithItsEntry() {
-    List<Backup> monday = backUp(citer);
-    citer.node(1).cutOff = true;
-    citer.node(2).cutOff = true;
-    citer.node(0).propose(new Commit(List.of(voter.node(0).begun.after(100))), 1);
-    Backup tuesday = citer.node(0).backUp();
+  void aDependencyOfAnAbandonedHistoryGoesWithItsEntry() {
+    List<Backup> monday = backUp(dependent);
+    dependent.node(1).cutOff = true;
+    dependent.node(2).cutOff = true;
+    dependent.node(0).propose(new Commit(List.of(voter.node(0).begun.after(100))), 1);
+    Backup tuesday = dependent.node(0).backUp();
     for (int id : ALL) {
-      citer.node(id).cutOff = false;
-      citer.node(id).restore(monday.get(id));
+      dependent.node(id).cutOff = false;
+      dependent.node(id).restore(monday.get(id));
     }
-    citer.restartAll();
-    citer.node(0).restore(tuesday);
-    citer.node(0).boot();
-    citer.run();
-    citer.restartAll();
-    assertThat(citer.leader()).isPresent();
+    dependent.restartAll();
+    dependent.node(0).restore(tuesday);
+    dependent.node(0).boot();
+    dependent.run();
+    dependent.restartAll();
+    assertThat(dependent.leader()).isPresent();
   }
 
   @Test
-  void aLogDoesNotGoOnWithoutAVoteThatARunningGroupCites() {
-    voter.citing = citer;
+  void aLogDoesNotGoOnWithoutAVoteThatARunningGroupDependsOn() {
+    voter.dependent = dependent;
     putTheVoterBack();
     assertThat(voter.leader()).isEmpty();
     assertThat(voter.node(0).status().uncorroborated()).containsExactly(0);
@@ -145,7 +145,7 @@ class LogDependenciesTest {
 
   @Test
   void norUnderALaggingReplicaThatKeptRunning() {
-    voter.citing = citer;
+    voter.dependent = dependent;
     for (int id : List.of(0, 1)) {
       voter.node(id).restore(beforeTheVote.get(id));
       voter.node(id).boot();
@@ -157,11 +157,11 @@ class LogDependenciesTest {
   }
 
   @Test
-  void norFromBeforeTheOriginThatItCites() {
-    voter.citing = citer;
+  void norFromBeforeTheOriginThatItDependsOn() {
+    voter.dependent = dependent;
     voter.node(2).cutOff = false;
     voter.restartAll();
-    write(citer, new Commit(List.of(voter.leader().orElseThrow().begun)), 1);
+    write(dependent, new Commit(List.of(voter.leader().orElseThrow().begun)), 1);
     putTheVoterBack();
     assertThat(voter.leader()).isEmpty();
   }
@@ -176,7 +176,7 @@ class LogDependenciesTest {
     var other = new DrivenGroup();
     write(other, new Commit(List.of(voter.leader().orElseThrow().begun)), 1);
 
-    voter.citing = other;
+    voter.dependent = other;
     ALL.forEach(id -> voter.node(id).restore(abandoned.get(id)));
     voter.restartAll();
 
@@ -185,7 +185,7 @@ class LogDependenciesTest {
 
   @Test
   void aRunningGroupDoesNotObjectToRestartsOrToOneOldDisk() {
-    voter.citing = citer;
+    voter.dependent = dependent;
     voter.node(2).cutOff = false;
     voter.node(0).restore(beforeTheVote.getFirst());
     voter.restartAll();
@@ -193,86 +193,86 @@ class LogDependenciesTest {
     assertThat(voter.leader()).isPresent();
   }
 
-  /** Its fellows' disks have gone back with the voter's, so nobody else knows of the commit. */
+  /** Its peers' disks have gone back with the voter's, so nobody else knows of the commit. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aReplicaThatKeptRunningBesideRestartedOnesIsHeldToItsCitations(boolean stillLeads) {
+  void aReplicaThatKeptRunningBesideRestartedOnesIsHeldToItsDependencies(boolean stillLeads) {
     putTheVoterBack();
-    List.of(1, 2).forEach(id -> citer.node(id).boot());
+    List.of(1, 2).forEach(id -> dependent.node(id).boot());
     if (!stillLeads) {
-      citer.node(0).cutOff = true;
-      citer.node(0).beat(20);
-      citer.node(0).cutOff = false;
+      dependent.node(0).cutOff = true;
+      dependent.node(0).beat(20);
+      dependent.node(0).cutOff = false;
     }
 
-    citer.run();
+    dependent.run();
 
-    assertThat(citer.leader()).isEmpty();
-    assertThat(citer.node(0).status().uncorroborated()).isNotEmpty();
+    assertThat(dependent.leader()).isEmpty();
+    assertThat(dependent.node(0).status().uncorroborated()).isNotEmpty();
   }
 
   /** B432. It is cut off as it wins, so it has yet to be cleared when its voters restart. */
   @Test
   void soIsALeaderThatIsStillASuspect() {
-    DrivenGroup.Node leader = citer.node(0);
-    List<DrivenGroup.Node> others = List.of(citer.node(1), citer.node(2));
+    DrivenGroup.Node leader = dependent.node(0);
+    List<DrivenGroup.Node> others = List.of(dependent.node(1), dependent.node(2));
     others.forEach(DrivenGroup.Node::hangDisk);
     leader.boot();
-    citer.settle();
+    dependent.settle();
     leader.askToCorroborate();
     var votes = new ArrayList<Runnable>();
-    citer.delayed = votes;
+    dependent.delayed = votes;
     leader.cutOff = true;
     others.forEach(DrivenGroup.Node::releaseDisk);
-    citer.delayed = null;
+    dependent.delayed = null;
     votes.forEach(Runnable::run);
-    citer.settle();
+    dependent.settle();
     assertThat(leader.status()).matches(it -> it.elected() && !it.trusted());
 
     putTheVoterBack();
     others.forEach(DrivenGroup.Node::boot);
     leader.cutOff = false;
-    citer.run();
+    dependent.run();
 
-    assertThat(citer.leader()).isEmpty();
+    assertThat(dependent.leader()).isEmpty();
   }
 
   @Test
   void whatWasCorroboratedBeforeALongWaitIsAskedAgain() {
-    citer.node(2).cutOff = true;
-    citer.restartAll();
+    dependent.node(2).cutOff = true;
+    dependent.restartAll();
     putTheVoterBack();
-    citer.node(2).cutOff = false;
-    citer.node(2).boot();
-    citer.node(0).fire(ReplicaTimer.Plain.TIMEOUT);
+    dependent.node(2).cutOff = false;
+    dependent.node(2).boot();
+    dependent.node(0).fire(ReplicaTimer.Plain.TIMEOUT);
 
-    assertThat(citer.leader()).isEmpty();
+    assertThat(dependent.leader()).isEmpty();
   }
 
   @Test
   void soIsWhatWasCorroboratedWhileTheCanvassWaited() {
-    citer.stalledCanvasses = new ArrayList<>();
-    citer.restartAll();
+    dependent.stalledCanvasses = new ArrayList<>();
+    dependent.restartAll();
     putTheVoterBack();
-    citer.stalledCanvasses.forEach(Runnable::run);
-    citer.run();
+    dependent.stalledCanvasses.forEach(Runnable::run);
+    dependent.run();
 
-    assertThat(citer.leader()).isEmpty();
+    assertThat(dependent.leader()).isEmpty();
   }
 
   @Test
   void andWhatWasCorroboratedAfterItIfTheVotersCanvassShowsTheLoss() {
-    voter.citing = citer;
-    citer.stalledCanvasses = new ArrayList<>();
-    citer.restartAll();
-    ALL.forEach(id -> citer.node(id).cutOff = true);
-    citer.stalledCanvasses.forEach(Runnable::run);
-    citer.run();
+    voter.dependent = dependent;
+    dependent.stalledCanvasses = new ArrayList<>();
+    dependent.restartAll();
+    ALL.forEach(id -> dependent.node(id).cutOff = true);
+    dependent.stalledCanvasses.forEach(Runnable::run);
+    dependent.run();
     putTheVoterBack();
-    ALL.forEach(id -> citer.node(id).cutOff = false);
-    citer.run();
+    ALL.forEach(id -> dependent.node(id).cutOff = false);
+    dependent.run();
 
-    assertThat(citer.leader()).isEmpty();
+    assertThat(dependent.leader()).isEmpty();
   }
 
   @Test
@@ -282,9 +282,9 @@ class LogDependenciesTest {
     for (int shard = 10; shard < 20; shard++) {
       log.appendAfter(log.lastIndex(), List.of(dependingOn(shard)), disk);
 
-      assertThat(new StoredLog(StoredLog.ANYWHERE, disk).cited())
+      assertThat(new StoredLog(StoredLog.ANYWHERE, disk).dependencies())
           .hasSize(shard - 9)
-          .isEqualTo(log.cited());
+          .isEqualTo(log.dependencies());
     }
   }
 
@@ -296,14 +296,14 @@ class LogDependenciesTest {
     log.appendAfter(start, List.of(dependingOn(10), dependingOn(11), dependingOn(12)), disk);
     log.appendAfter(start + 2, List.of(dependingOn(13)), disk);
 
-    assertThat(new StoredLog(StoredLog.ANYWHERE, disk).cited())
+    assertThat(new StoredLog(StoredLog.ANYWHERE, disk).dependencies())
         .map(LogDependency::shard)
         .containsExactly(10, 11, 13);
   }
 
   /** Three of these are worth a checkpoint. */
   private static RaftEntry dependingOn(int shard) {
-    record Large(List<LogDependency> cited, int sizeBytes)
+    record Large(List<LogDependency> dependencies, int sizeBytes)
         implements Log.HasDependencies, Log.Sized {}
     return new RaftEntry.Command(new Large(List.of(LogDependency.startOf(shard)), 400 << 10));
   }

@@ -153,7 +153,7 @@ class RestoredDisksTest {
     List<Backup> monday = backUp();
     group.restartAll();
     Node leader = group.leader().orElseThrow();
-    leader.take(new Log.ChangeMembers(leader.reign, ALL, 5));
+    leader.take(new Log.ChangeMembers(leader.leadership, ALL, 5));
     write(TUESDAY, 3);
     Backup tuesday = group.node(2).backUp();
     goBackTo(monday);

@@ -28,6 +28,15 @@ final class Page {
     return page;
   }
 
+  /** What {@link Disk#readInBackground} gives, from a disk that has no thread for that. */
+  static Disk.Range readRange(Bytes from, Bytes to, int mostBytes, Disk disk) {
+    Page page = read(from, to, Integer.MAX_VALUE, mostBytes, disk);
+    List<Disk.Row> next = disk.scan(page.rows.isEmpty() ? from : page.afterLastRow(), to, 1);
+    List<Disk.Change> puts =
+        page.rows.stream().<Disk.Change>map(row -> new Disk.Put(row.key(), row.value())).toList();
+    return new Disk.Range(from, next.isEmpty() ? to : next.getFirst().key(), puts, page.bytes);
+  }
+
   boolean isFull() {
     return rows.size() >= limit || (bytes >= mostBytes && !rows.isEmpty());
   }

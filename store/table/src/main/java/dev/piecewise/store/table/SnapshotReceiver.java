@@ -124,6 +124,12 @@ final class SnapshotReceiver {
   }
 
   private void askOrWait(Context context) {
+    if (context.disk().isBacklogged()) {
+      context.mark("table copy waits for its disk");
+      burstBytes = settings.burstBytes();
+      burstDue = false;
+      context.setTimer(new BurstDue(), settings.burstInterval());
+    }
     if (burstBytes >= settings.burstBytes()) {
       if (!burstDue) {
         context.mark("table copy throttled");

@@ -3,7 +3,6 @@ package dev.piecewise.store.table;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
-import dev.piecewise.store.contracts.table.SizeEstimates;
 import java.util.List;
 
 /**
@@ -20,25 +19,25 @@ public sealed interface SnapshotTransfer {
   record KeepCopy() implements SnapshotTransfer {}
 
   /**
-   * All the rows from {@code from} up to but not including {@code to}, of a table at a position,
-   * where the command has that stamp. If that table is not exact, its {@link
-   * StoredTable#COPIED_KEY} follows as one more row, which every release can take.
+   * A {@link Disk.Range} of a table at a position, where the command has that stamp.
+   *
+   * @param exactFrom no row is of a later position
    */
-  record Chunk(Bytes from, Bytes to, List<Disk.Row> rows, long position, long stamp)
+  record Chunk(
+      Bytes from,
+      Bytes to,
+      List<Disk.Change> rows,
+      long sizeBytes,
+      long position,
+      long stamp,
+      long exactFrom)
       implements SnapshotTransfer {
-    public Chunk {
-      rows = List.copyOf(rows);
+    Chunk(Disk.Range range, long position, long stamp, long exactFrom) {
+      this(range.from(), range.to(), range.rows(), range.sizeBytes(), position, stamp, exactFrom);
     }
 
-    /** No row is of a later position. */
-    long exactFrom() {
-      return !rows.isEmpty() && rows.getLast().key().equals(StoredTable.COPIED_KEY)
-          ? (Long) rows.getLast().value()
-          : position;
-    }
-
-    long sizeBytes() {
-      return rows.stream().mapToLong(row -> SizeEstimates.of(row.key(), row.value())).sum();
+    Disk.Range range() {
+      return new Disk.Range(from, to, rows, sizeBytes);
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * The rows on disk, and the position that they stand at.
@@ -109,16 +110,21 @@ public final class StoredTable {
         : Optional.empty();
   }
 
-  /** Cuts a chunk that ends with the table, or with the row that takes it to {@code bytes}. */
-  SnapshotTransfer.Chunk chunk(Bytes from, int bytes, Disk disk) {
-    Page page = Page.read(from, Table.END, Integer.MAX_VALUE, bytes, disk);
-    Bytes after = page.rows.isEmpty() ? from : page.afterLastRow();
-    List<Disk.Row> next = disk.scan(after, Table.END, 1);
-    if (position < exactFrom) {
-      page.rows.add(new Disk.Row(COPIED_KEY, exactFrom));
-    }
-    return new SnapshotTransfer.Chunk(
-        from, next.isEmpty() ? Table.END : next.getFirst().key(), page.rows, position, stamp);
+  /**
+   * Cuts a chunk that ends with the table, or with the row that takes it to {@code bytes}. Empty if
+   * the disk does that in the background, and will remind.
+   */
+  Optional<SnapshotTransfer.Chunk> tryToCutChunk(
+      Bytes from, int bytes, Function<SnapshotTransfer.Chunk, Object> reminder, Disk disk) {
+    // The table may have gone on by the time that the rows have been read.
+    long cutAt = position;
+    long itsStamp = stamp;
+    long latest = Math.max(position, exactFrom);
+    Function<Disk.Range, SnapshotTransfer.Chunk> chunkOf =
+        range -> new SnapshotTransfer.Chunk(range, cutAt, itsStamp, latest);
+    return disk.readInBackground(from, Table.END, bytes, chunkOf.andThen(reminder))
+        ? Optional.empty()
+        : Optional.of(chunkOf.apply(Page.readRange(from, Table.END, bytes, disk)));
   }
 
   /**
@@ -138,11 +144,8 @@ public final class StoredTable {
 
   void replaceRange(SnapshotTransfer.Chunk chunk, Disk disk) {
     Require.that(chunk.position() >= position, "rows never fall behind the position");
-    var changes = new ArrayList<Disk.Change>(chunk.rows().size() + 2);
-    changes.add(new Disk.DeleteRange(chunk.from(), chunk.to()));
-    chunk.rows().forEach(row -> changes.add(new Disk.Put(row.key(), row.value())));
     exactFrom = Math.max(exactFrom, chunk.exactFrom());
-    disk.write(changes, new Disk.Put(COPIED_KEY, exactFrom));
+    disk.replace(chunk.range(), new Disk.Put(COPIED_KEY, exactFrom));
   }
 
   void discardImage(Disk disk) {

@@ -13,32 +13,42 @@ import java.util.Optional;
  * holds. So followers never read, and applying a batch to a row that is newer does no lasting harm.
  *
  * @param changes immutable, and not copied here: a {@linkplain Disk#pack packed} list stays packed
- * @param stamp names the reign that proposed it
+ * @param stamp names the leadership that proposed it
  * @param unpacked the dependencies of a command that was logged in format 7; otherwise empty
- * @param dependencies see {@link PackedDependencies}
+ * @param packed see {@link PackedDependencies}
+ * @param commitLag the log had committed up to so many positions before this one when it was
+ *     proposed, or 0 if that is unknown. It tells a forced recovery which commands are in doubt
  */
 public record TableBatch(
     List<Disk.Change> changes,
     int sizeBytes,
     long stamp,
     List<LogDependency> unpacked,
-    Optional<Bytes> dependencies)
+    Optional<Bytes> packed,
+    int commitLag)
     implements Log.Sized, Log.Stamped, Log.HasDependencies {
-  /** In the heap or in the log. A small change may cite hundreds of shards. */
-  private static final int CITATION_BYTES = 64;
+  /** In the heap or in the log. A small change may depend on hundreds of shards. */
+  private static final int DEPENDENCY_BYTES = 64;
 
   public TableBatch(
-      List<Disk.Change> changes, int sizeBytes, long stamp, List<LogDependency> cited) {
+      List<Disk.Change> changes,
+      int sizeBytes,
+      long stamp,
+      List<LogDependency> dependencies,
+      int commitLag) {
     this(
         changes,
         sizeBytes,
         stamp,
         List.of(),
-        cited.isEmpty() ? Optional.empty() : Optional.of(PackedDependencies.pack(cited)));
+        dependencies.isEmpty()
+            ? Optional.empty()
+            : Optional.of(PackedDependencies.pack(dependencies)),
+        commitLag);
   }
 
   public TableBatch(List<Disk.Change> changes, int sizeBytes, long stamp) {
-    this(changes, sizeBytes, stamp, List.of());
+    this(changes, sizeBytes, stamp, List.of(), 0);
   }
 
   public TableBatch(List<Disk.Change> changes) {
@@ -46,14 +56,22 @@ public record TableBatch(
   }
 
   static TableBatch packed(
-      List<Disk.Change> changes, long stamp, List<LogDependency> cited, Disk disk) {
+      List<Disk.Change> changes,
+      long stamp,
+      List<LogDependency> dependencies,
+      int commitLag,
+      Disk disk) {
     return new TableBatch(
-        disk.pack(changes), sizeOf(changes) + cited.size() * CITATION_BYTES, stamp, cited);
+        disk.pack(changes),
+        sizeOf(changes) + dependencies.size() * DEPENDENCY_BYTES,
+        stamp,
+        dependencies,
+        commitLag);
   }
 
   @Override
-  public List<LogDependency> cited() {
-    return dependencies.isEmpty() ? unpacked : PackedDependencies.unpack(dependencies.get());
+  public List<LogDependency> dependencies() {
+    return packed.isEmpty() ? unpacked : PackedDependencies.unpack(packed.get());
   }
 
   private static int sizeOf(List<Disk.Change> changes) {

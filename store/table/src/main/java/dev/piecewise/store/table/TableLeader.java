@@ -14,15 +14,15 @@ import java.util.Optional;
 /**
  * Serves the client while this replica believes that it leads.
  *
- * <p>Queries wait until the log has shown once that the reign is real. A replica that was deposed
- * before it heard of its election may be anywhere in the log, with copied rows that are ahead of
- * the rest, and would answer from a table that never existed.
+ * <p>Queries wait until the log has shown once that the leadership is real. A replica that was
+ * deposed before it heard of its election may be anywhere in the log, with copied rows that are
+ * ahead of the rest, and would answer from a table that never existed.
  */
 final class TableLeader {
   /** Reminds that a query will not hold up the other machines of this thread. */
   record Prefetched(Table.Query read) {}
 
-  /** The id of the reign's own confirmation. The client's come after it. */
+  /** The id of the leadership's own confirmation. The client's come after it. */
   private static final long PROOF = 1;
 
   private final long number;
@@ -43,7 +43,7 @@ final class TableLeader {
 
   TableLeader(long number, LeadershipStart start, Context context) {
     this.number = number;
-    // Incarnations are random. The factors keep reigns apart where they are small numbers too.
+    // Incarnations are random. The factors keep leaderships apart where they are small numbers too.
     stamp = (context.incarnation() * 101 + context.self().node()) * 101 + number;
     reply(new Table.BecameLeader(number, start), context);
     if (context.disk().get(Table.TORN) != null) {
@@ -53,7 +53,7 @@ final class TableLeader {
   }
 
   void serve(Table.Request request, StoredTable table, Context context) {
-    if (request.reign() != number) {
+    if (request.leadership() != number) {
       return;
     }
     switch (request) {
@@ -62,7 +62,12 @@ final class TableLeader {
         ask(
             new Log.Propose(
                 number,
-                TableBatch.packed(write.changes(), stamp, write.dependencies(), context.disk())),
+                TableBatch.packed(
+                    write.changes(),
+                    stamp,
+                    write.dependencies(),
+                    (int) (proposed - written),
+                    context.disk())),
             context);
       }
 
@@ -87,14 +92,15 @@ final class TableLeader {
     }
   }
 
-  /** The reign's next proposal has committed, and is in the table. */
+  /** The leadership's next proposal has committed, and is in the table. */
   void applied(Context context) {
-    Require.ofSender(written < proposed, "only a reign's own proposals are applied during it");
+    Require.ofSender(written < proposed, "only a leadership's own proposals are applied during it");
     reply(new Table.Written(number, ++written), context);
   }
 
   void confirmed(Log.LeadershipConfirmed leadershipConfirmed, StoredTable table, Context context) {
-    Require.ofSender(leadershipConfirmed.reign() == number, "only the current reign is confirmed");
+    Require.ofSender(
+        leadershipConfirmed.leadership() == number, "only the current leadership is confirmed");
     proven = true;
     answerInOrder(table, context);
     if (leadershipConfirmed.id() > PROOF) {

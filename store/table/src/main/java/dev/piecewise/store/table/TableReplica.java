@@ -12,6 +12,8 @@ import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * One replica of a table. It applies the log's commands to its disk, serves its client while the
@@ -53,6 +55,9 @@ public final class TableReplica implements Machine<Object> {
   /** Reminds to go on undoing a copy, before a skip to a position. The log is silent meanwhile. */
   record PageUndone(long position, Bytes next) {}
 
+  /** Reminds that the disk has read a chunk. */
+  record ChunkCut(int copier, SnapshotTransfer.Chunk chunk) {}
+
   /** Reminds that no crash brings the image back. */
   record ImageDiscarded() {}
 
@@ -62,6 +67,9 @@ public final class TableReplica implements Machine<Object> {
   private final TableSettings settings;
   private final StoredTable table = new StoredTable();
   private final Checkpointer checkpointer;
+
+  /** The copiers for which the disk is reading a chunk. Asking again would only add to its work. */
+  private final Set<Integer> cuttingFor = new TreeSet<>();
 
   /** Null unless this replica believes that it leads. */
   private TableLeader tableLeader;
@@ -119,8 +127,10 @@ public final class TableReplica implements Machine<Object> {
         }
       }
       case Log.Notice notice -> heed(notice, context);
-      case SnapshotTransfer.ChunkRequest chunkRequest -> sendChunk(chunkRequest, context);
+      case SnapshotTransfer.ChunkRequest chunkRequest -> cutChunk(chunkRequest, context);
       case SnapshotTransfer.KeepCopy() -> keepCopy(context);
+      // The copy goes on once there is room. Meanwhile the node serves its other shards.
+      case SnapshotTransfer.Chunk _ when context.isDiskFull() -> {}
       case SnapshotTransfer.Chunk chunk -> {
         if (snapshotReceiver != null && snapshotReceiver.take(chunk, table, context)) {
           context.mark("table copied");
@@ -146,6 +156,7 @@ public final class TableReplica implements Machine<Object> {
       }
       case SnapshotReceiver.Overdue() -> snapshotReceiver.ask(context);
       case SnapshotReceiver.BurstDue() -> snapshotReceiver.onBurstDue(context);
+      case ChunkCut(int copier, var chunk) -> sendChunk(copier, chunk, context);
       case ImageDiscarded() -> discarding = null;
       case ReadyToOpen() -> open(context);
       case PageUndone(long position, Bytes next) -> restartAt(position, next, context);
@@ -163,9 +174,12 @@ public final class TableReplica implements Machine<Object> {
     switch (notice) {
       case Log.Apply(long position, Object command) ->
           apply(position, (TableBatch) command, context);
-      case Log.BecameLeader(long number, var start) ->
-          tableLeader = new TableLeader(number, start, context);
+      case Log.BecameLeader(long number, var start) -> {
+        context.disk().expectReads(true);
+        tableLeader = new TableLeader(number, start, context);
+      }
       case Log.BecameFollower(int leader) -> {
+        context.disk().expectReads(false);
         tableLeader = null;
         int hint = leader == Log.NOBODY ? Table.NO_LEADER : leader;
         context.send(context.self(Table.CLIENT), new Table.BecameFollower(hint));
@@ -221,13 +235,24 @@ public final class TableReplica implements Machine<Object> {
     }
   }
 
-  private void sendChunk(SnapshotTransfer.ChunkRequest chunkRequest, Context context) {
-    if (table.position() >= chunkRequest.atLeast()) {
-      var chunk = table.chunk(chunkRequest.from(), settings.chunkBytesAt(context), context.disk());
-      context.send(context.self(SnapshotTransfer.PEER).on(chunkRequest.copier()), chunk);
-      if (tableLeader != null) {
-        tableLeader.sent(chunk, chunkRequest.copier(), context);
-      }
+  private void cutChunk(SnapshotTransfer.ChunkRequest chunkRequest, Context context) {
+    int copier = chunkRequest.copier();
+    if (table.position() >= chunkRequest.atLeast() && cuttingFor.add(copier)) {
+      table
+          .tryToCutChunk(
+              chunkRequest.from(),
+              settings.chunkBytesAt(context),
+              chunk -> new ChunkCut(copier, chunk),
+              context.disk())
+          .ifPresent(chunk -> sendChunk(copier, chunk, context));
+    }
+  }
+
+  private void sendChunk(int copier, SnapshotTransfer.Chunk chunk, Context context) {
+    cuttingFor.remove(copier);
+    context.send(context.self(SnapshotTransfer.PEER).on(copier), chunk);
+    if (tableLeader != null) {
+      tableLeader.sent(chunk, copier, context);
     }
   }
 

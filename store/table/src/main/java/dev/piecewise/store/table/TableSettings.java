@@ -13,8 +13,8 @@ import java.time.Duration;
  * @param chunkTimeout how long to wait for a chunk before asking again
  * @param chunkAttempts how often to ask for one chunk before giving the copy up
  * @param burstBytes a copy takes chunks of about this size in all, and then waits for
- * @param burstInterval to pass since that burst began. A faster copy would outrun the node's
- *     storage, and a node whose storage is behind drops its peers' messages, chunks included.
+ * @param burstInterval to pass since that burst began, which leaves the links and the device some
+ *     room. It also waits so long whenever its disk is backlogged.
  */
 public record TableSettings(
     long saveAfterCommands,
@@ -38,7 +38,7 @@ public record TableSettings(
         commands,
         32 << 20,
         Duration.ofSeconds(30),
-        128 << 10,
+        512 << 10,
         Duration.ofSeconds(1),
         5,
         4 << 20,
@@ -47,7 +47,7 @@ public record TableSettings(
 
   /**
    * A client's request can queue behind a chunk of each replica on its node, so together they send
-   * little more than one would.
+   * no more than a few would.
    */
   int chunkBytesAt(Context context) {
     long share = Math.max(LEAST_CHUNK_BYTES, context.evenShareOf(TableReplica.CHUNKS));

@@ -8,13 +8,21 @@ import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 
-/** A real replica, on a disk that may take any time to prefetch. The checker's own never does. */
+/**
+ * A real replica, on a disk that may take any time to prefetch, to read a chunk or to store one.
+ * The checker's own never does.
+ */
 final class ColdDiskReplica implements Machine<Object> {
   private final TableReplica replica;
 
   ColdDiskReplica(TableSettings settings) {
     replica = new TableReplica(settings);
+  }
+
+  long saved() {
+    return replica.status().saved();
   }
 
   @Override
@@ -29,7 +37,7 @@ final class ColdDiskReplica implements Machine<Object> {
 
   @Override
   public void remind(Object reminder, Context context) {
-    replica.remind(reminder, context);
+    replica.remind(reminder, new WithColdDisk(context));
   }
 
   private record WithColdDisk(Context actual) implements Context, Disk {
@@ -40,6 +48,20 @@ final class ColdDiskReplica implements Machine<Object> {
         actual.setTimer(reminder, Duration.ofMillis(1));
       }
       return isCold;
+    }
+
+    @Override
+    public boolean readInBackground(
+        Bytes from, Bytes to, int bytes, Function<Range, Object> reminder) {
+      actual.mark("read in the background");
+      Range range = Page.readRange(from, to, bytes, actual.disk());
+      actual.setTimer(reminder.apply(range), Duration.ofMillis(1));
+      return true;
+    }
+
+    @Override
+    public boolean isBacklogged() {
+      return actual.choose(4) == 0;
     }
 
     @Override

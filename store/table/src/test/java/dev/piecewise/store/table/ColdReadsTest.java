@@ -28,9 +28,10 @@ class ColdReadsTest {
     assertThat(replica.receive(FIRST)).isEmpty();
   }
 
-  private void lead(long reign) {
-    replica.receive(new Log.BecameLeader(reign, new LeadershipStart(LogDependency.startOf(0))));
-    replica.receive(new Log.LeadershipConfirmed(reign, 1));
+  private void lead(long leadership) {
+    replica.receive(
+        new Log.BecameLeader(leadership, new LeadershipStart(LogDependency.startOf(0))));
+    replica.receive(new Log.LeadershipConfirmed(leadership, 1));
   }
 
   @Test
@@ -66,7 +67,7 @@ class ColdReadsTest {
   }
 
   @Test
-  void aReadOfAnEndedReignIsNeverAnswered() {
+  void aReadOfAnEndedLeadershipIsNeverAnswered() {
     replica.receive(SECOND);
     replica.receive(new Log.BecameFollower(Log.NOBODY));
     assertThat(replica.remind(new Prefetched(FIRST))).isEmpty();

@@ -177,13 +177,13 @@ class PacingTest {
   }
 
   @Test
-  void whatACommandCitesCountsTowardsItsSize() {
+  void whatACommandDependsOnCountsTowardsItsSize() {
     var replica = new DrivenReplica(0, TableSettings.production());
-    List<LogDependency> cited =
+    List<LogDependency> dependencies =
         IntStream.range(1, 256).mapToObj(shard -> new LogDependency(shard, 1, 1, 1, 1)).toList();
     replica.receive(new Log.BecameLeader(1, new LeadershipStart(LogDependency.startOf(0))));
 
-    var write = new Table.Write(1, 1, List.of(new Disk.Delete(Bytes.of("a"))), cited);
+    var write = new Table.Write(1, 1, List.of(new Disk.Delete(Bytes.of("a"))), dependencies);
     var proposed = (Log.Propose) replica.receive(write).getFirst();
     assertThat(((TableBatch) proposed.command()).sizeBytes()).isGreaterThan(255 * 4 * Long.BYTES);
   }

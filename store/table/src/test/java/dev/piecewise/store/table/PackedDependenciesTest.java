@@ -30,6 +30,7 @@ class PackedDependenciesTest {
 
   @Test
   void aCommandOfAnOlderLogKeepsItsDependencies() {
-    assertThat(new TableBatch(List.of(), 0, 0, ONE, Optional.empty()).cited()).isEqualTo(ONE);
+    assertThat(new TableBatch(List.of(), 0, 0, ONE, Optional.empty(), 0).dependencies())
+        .isEqualTo(ONE);
   }
 }

@@ -7,8 +7,10 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.log.LeadershipStart;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.table.SizeEstimates;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,7 +93,7 @@ class TornTableTest {
     }
 
     copied.receive(new Log.FetchSnapshot(0, 5));
-    copied.receive(new SnapshotTransfer.Chunk(MIDDLE, Table.END, List.of(), 5, Log.NO_STAMP));
+    copied.receive(chunk(MIDDLE, Table.END, 5));
     for (int position = 2; position <= 5; position++) {
       caughtUp.apply(put("a", position));
     }
@@ -204,9 +206,7 @@ class TornTableTest {
     replica.receive(new Log.FetchSnapshot(0, 5));
     replica.receive(chunkUpTo(MIDDLE));
     replica.receive(chunkUpTo(MIDDLE));
-    var rows = List.of(new Disk.Row(Bytes.of("z"), 7));
-    assertThat(
-            replica.receive(new SnapshotTransfer.Chunk(MIDDLE, Table.END, rows, 7, Log.NO_STAMP)))
+    assertThat(replica.receive(chunk(MIDDLE, Table.END, 7, put("z", 7))))
         .containsExactly(new Log.Open(5));
   }
 
@@ -227,8 +227,14 @@ class TornTableTest {
   }
 
   private static SnapshotTransfer.Chunk chunkUpTo(Bytes end) {
-    var rows = List.of(new Disk.Row(Bytes.of("a"), 5), new Disk.Row(Bytes.of("e"), 5));
-    return new SnapshotTransfer.Chunk(Bytes.EMPTY, end, rows, 5, Log.NO_STAMP);
+    return chunk(Bytes.EMPTY, end, 5, put("a", 5), put("e", 5));
+  }
+
+  private static SnapshotTransfer.Chunk chunk(
+      Bytes from, Bytes to, long position, Disk.Change... rows) {
+    long bytes = Stream.of(rows).mapToLong(SizeEstimates::of).sum();
+    return new SnapshotTransfer.Chunk(
+        from, to, List.of(rows), bytes, position, Log.NO_STAMP, position);
   }
 
   private static void copyUpTo(Bytes end, DrivenReplica replica) {

@@ -60,6 +60,11 @@ public final class Firewall {
     add(rules(from, to, which));
   }
 
+  /** Loses all that one node sends to another. */
+  public void cutOneWay(int from, int to) throws IOException {
+    drop(from, to, ALL);
+  }
+
   /** Loses all that a node sends to its peers and they to it, from one moment on. */
   public void cutOff(int node) throws IOException {
     cutOff(List.of(node));

@@ -79,7 +79,6 @@ final class ForeignFolder {
                   List.of(
                       "node",
                       "--found",
-                      "--witness=" + folder.resolve("witness"),
                       "--config=" + file,
                       "--id=" + node,
                       "--data=" + data(node)));
@@ -209,6 +208,11 @@ final class ForeignFolder {
         InetSocketAddress address = shifted(member.get(field), shift);
         ((ObjectNode) member).put(field, address.getHostString() + ":" + address.getPort());
       }
+    }
+    ArrayNode witnesses = config.withArrayProperty("witnesses");
+    for (int witness = 0; witness < witnesses.size(); witness++) {
+      InetSocketAddress address = shifted(witnesses.get(witness), shift);
+      witnesses.set(witness, address.getHostString() + ":" + address.getPort());
     }
     config.withObjectProperty("tuning").put("save_every", SAVE_EVERY);
     return config;

@@ -61,9 +61,9 @@ public record Exchange(
     return hasDatedId() && (says("UNKNOWN") || says("EXPIRED"));
   }
 
-  /** Whether it had no effect and never will. Only the word that fits its verb says so. */
+  /** Whether it had no effect and never will. No reply to a TXN says so. */
   public boolean isRefused() {
-    return says(verb().startsWith("TXN") ? "TRYAGAIN" : "REFUSED");
+    return !verb().equals("TXN") && says(verb().equals("TXN.STATUS") ? "TRYAGAIN" : "REFUSED");
   }
 
   /** Whether the client was left not knowing if the command took effect. */

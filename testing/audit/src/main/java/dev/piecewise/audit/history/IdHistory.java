@@ -53,9 +53,7 @@ final class IdHistory {
   List<Transaction> judge(ConnectionOrder order) {
     exchanges.forEach(this::judge);
     List<Exchange> chances =
-        exchanges.stream()
-            .filter(each -> isOriginal(each) && !each.isRefused() && !isUntimely(each))
-            .toList();
+        exchanges.stream().filter(each -> isOriginal(each) && !isUntimely(each)).toList();
     long firstChanceNanos = chances.isEmpty() ? Exchange.NEVER : chances.getFirst().sentNanos();
     if (decision != null && decision.answeredNanos() < firstChanceNanos) {
       findings.add(REFUSED_WRITE, "an id has an outcome, but no request was accepted", exchanges);
@@ -114,7 +112,11 @@ final class IdHistory {
   }
 
   private void judge(Exchange exchange) {
-    if (exchange.reply() == null || exchange.reply().asksAgain()) {
+    if (exchange.reply() == null || exchange.inDoubt() || exchange.isRefused()) {
+      return;
+    } else if (exchange.reply().refuses()) {
+      findings.add(
+          WRONG_REPLY, "a refused TXN is in doubt, and its status is TRYAGAIN", List.of(exchange));
       return;
     }
     if (isUntimely(exchange)) {

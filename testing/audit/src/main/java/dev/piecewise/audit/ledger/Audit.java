@@ -107,7 +107,9 @@ final class Audit {
         (numbers, retryingClient) -> {
           for (int number : numbers) {
             outcomes.record(
-                number, retryingClient.call(transferGenerator.transfer(number).command()));
+                number,
+                retryingClient.call(
+                    transferGenerator.commandOf(transferGenerator.transfer(number))));
           }
         });
     return unanswered.cardinality();

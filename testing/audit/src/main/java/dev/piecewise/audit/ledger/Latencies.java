@@ -38,6 +38,7 @@ final class Latencies {
   private final Timeline ticks;
   private final long[] answers = new long[Answer.values().length];
   private long resends;
+  private long committedLate;
 
   /** Requests that were due before {@code fromNanos} are the warm-up, and do not count. */
   Latencies(long fromNanos) {
@@ -61,6 +62,9 @@ final class Latencies {
     long micros = answer.isLost() ? NEVER_MICROS : (nowNanos - request.intendedNanos) / 1_000;
     micros = Math.min(micros, NEVER_MICROS);
     answers[answer.ordinal()]++;
+    if (answer == Answer.COMMITTED && millis(micros) > LoadStatistics.P999_LIMIT_MS) {
+      committedLate++;
+    }
     (request.isRead() ? reads : transfers).recordValue(micros);
     window((int) ((request.intendedNanos - fromNanos) / WINDOW_NANOS)).recordValue(micros);
     if (request.heat != 0) {
@@ -105,6 +109,7 @@ final class Latencies {
       out.writeLong(count);
     }
     out.writeLong(resends);
+    out.writeLong(committedLate);
     return bytes.toByteArray();
   }
 
@@ -120,6 +125,7 @@ final class Latencies {
       answers[index] += in.readLong();
     }
     resends += in.readLong();
+    committedLate += in.readLong();
   }
 
   private List<Histogram> histograms(int windowCount) {
@@ -150,6 +156,7 @@ final class Latencies {
     return new LoadStatistics(
         (untilNanos - fromNanos) / 1e9,
         answers[Answer.COMMITTED.ordinal()],
+        committedLate,
         answers[Answer.DECLINED.ordinal()],
         answers[Answer.NONE.ordinal()] + answers[Answer.REFUSED.ordinal()],
         resends,

@@ -42,7 +42,7 @@ public final class Ledger {
   private final Generators generators;
   private UnaryOperator<long[]> openingOf = accounts -> new long[accounts.length];
 
-  /** Generator 0 writes it, if the accounts are those of the founding. */
+  /** Empty unless the accounts are those of the founding. */
   private Optional<RunLog> runLog = Optional.empty();
 
   /**
@@ -143,19 +143,13 @@ public final class Ledger {
    * so. The audit holds every touched account to that.
    */
   public void adoptFoundingBalances() throws IOException, InterruptedException {
+    var log = new RunLog(cluster, transferGenerator.deadlines(), generators);
     if (generators.index() == 0) {
-      runLog = Optional.of(new RunLog(cluster, transferGenerator.deadlines()));
-      requireSampleAsIn(runLog.get());
+      requireSampleAsIn(log);
     }
-    // Generator 0 has now ended any run that was cut short, and begins this one once all have read.
-    generators.awaitAll();
-    RunLog log =
-        runLog.isPresent() ? runLog.get() : new RunLog(cluster, transferGenerator.deadlines());
+    log.begin(transferGenerator.plan());
     openingOf = log::balancesOf;
-    var plans = generators.gather(transferGenerator.plan(), TransferGenerator.Plan.class);
-    if (runLog.isPresent()) {
-      log.begin(plans);
-    }
+    runLog = Optional.of(log);
   }
 
   private void requireSampleAsIn(RunLog log) throws IOException, InterruptedException {

@@ -2,12 +2,13 @@ package dev.piecewise.audit.ledger;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
 
 /**
  * What clients saw in the measured part of a load. A wait runs from the intended send time to the
  * final answer, and is infinite if none came.
  *
+ * @param committedLate those of the committed whose wait was beyond {@link #P999_LIMIT_MS}
  * @param unanswered transfers and reads that were refused for good, dropped or never answered
  * @param hottest the requests that touch any of the ten hottest accounts
  * @param worstOfHottest the same for just one of the ten: that with the highest p99
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 public record LoadStatistics(
     double seconds,
     long committed,
+    long committedLate,
     long declined,
     long unanswered,
     long resends,
@@ -52,8 +54,9 @@ public record LoadStatistics(
    */
   public record Second(long committed, long refusals, long lost, double p50Ms, double p99Ms) {}
 
+  /** Leaves out late answers: a backlog that drains afterwards is no part of a rate. */
   public double committedPerSecond() {
-    return committed / seconds;
+    return (committed - committedLate) / seconds;
   }
 
   public long windowsWithinLimit() {
@@ -62,8 +65,24 @@ public record LoadStatistics(
 
   /** Whether every limit on waiting held, so that the committed rate counts as held. */
   public boolean withinLimits() {
-    return Stream.of(all, transfers, reads, hottest, worstOfHottest).allMatch(Spread::meetsP99)
-        && all.p999Ms() <= P999_LIMIT_MS
-        && 100 * windowsWithinLimit() >= (long) PERCENT_OF_WINDOWS * windows.size();
+    return missedLimit().isEmpty();
+  }
+
+  /** The first limit that did not hold, in a word or two. */
+  public Optional<String> missedLimit() {
+    if (!all.meetsP99()) {
+      return Optional.of("p99");
+    } else if (all.p999Ms() > P999_LIMIT_MS) {
+      return Optional.of("p99.9");
+    } else if (!transfers.meetsP99()) {
+      return Optional.of("transfers' p99");
+    } else if (!reads.meetsP99()) {
+      return Optional.of("reads' p99");
+    } else if (!hottest.meetsP99() || !worstOfHottest.meetsP99()) {
+      return Optional.of("hottest's p99");
+    } else if (100 * windowsWithinLimit() < (long) PERCENT_OF_WINDOWS * windows.size()) {
+      return Optional.of("windows %d/%d".formatted(windowsWithinLimit(), windows.size()));
+    }
+    return Optional.empty();
   }
 }

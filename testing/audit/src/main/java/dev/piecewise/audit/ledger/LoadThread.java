@@ -18,9 +18,6 @@ import java.util.random.RandomGenerator;
  * a slow answer never holds back the next request.
  */
 final class LoadThread implements Pipeline.Listener<Try> {
-  /** After this much silence a request is sent again, to another node. */
-  static final long SILENCE_NANOS = 100_000_000;
-
   /** The pause before a request is sent again because it was turned away. */
   private static final long BACK_OFF_NANOS = 5_000_000;
 
@@ -79,7 +76,7 @@ final class LoadThread implements Pipeline.Listener<Try> {
           offer(nextRequest(arrivalNanos));
           arrivalNanos += gapNanos(arrivalNanos - startNanos);
         }
-        retry(awaited, nowNanos - SILENCE_NANOS);
+        retry(awaited, nowNanos - traffic.habits().silence().toNanos());
         retry(turnedAway, nowNanos - BACK_OFF_NANOS);
         send(unsentTransfers, nowNanos);
         send(unsentReads, nowNanos);
@@ -107,7 +104,8 @@ final class LoadThread implements Pipeline.Listener<Try> {
     int heat =
         transferGenerator.heat(transfer.from(), number)
             | transferGenerator.heat(transfer.to(), number);
-    return Request.transfer(number, Resp.encode(transfer.command()), intendedNanos, heat);
+    return Request.transfer(
+        number, Resp.encode(transferGenerator.commandOf(transfer)), intendedNanos, heat);
   }
 
   private void offer(Request request) {
@@ -143,7 +141,6 @@ final class LoadThread implements Pipeline.Listener<Try> {
         giveUp(request);
       } else if (routes.send(attempt)) {
         awaited.add(attempt);
-        request.unrefused++;
         latencies.countTry(request);
       } else {
         return;
@@ -157,12 +154,8 @@ final class LoadThread implements Pipeline.Listener<Try> {
 
   @Override
   public void replied(Try attempt, Reply reply) {
-    if (reply.refuses()) {
-      refused(attempt);
-      return;
-    }
     if (reply.asksAgain()) {
-      cutOff(attempt);
+      refused(attempt);
       return;
     }
     Request request = attempt.request();
@@ -174,23 +167,14 @@ final class LoadThread implements Pipeline.Listener<Try> {
     }
   }
 
+  /** A refused transfer is in doubt, so the audit looks it up if it is not sent again. */
   private void refused(Try attempt) {
     Request request = attempt.request();
-    request.unrefused--;
     latencies.recordRefusal(attempt, System.nanoTime());
     if (traffic.habits().insists()) {
       cutOff(attempt);
     } else if (!request.finished) {
       finish(request, Answer.REFUSED);
-    } else {
-      noteIfRefusedForGood(request);
-    }
-  }
-
-  /** If every try was refused, the audit must find no trace of it. */
-  private void noteIfRefusedForGood(Request request) {
-    if (request.finished && request.unrefused == 0 && !request.isRead()) {
-      outcomes.refused(request.number);
     }
   }
 
@@ -208,7 +192,6 @@ final class LoadThread implements Pipeline.Listener<Try> {
   private void finish(Request request, Answer answer) {
     request.finished = true;
     open--;
-    noteIfRefusedForGood(request);
     latencies.record(request, answer, System.nanoTime());
   }
 }

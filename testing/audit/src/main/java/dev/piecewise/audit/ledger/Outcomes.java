@@ -16,7 +16,6 @@ final class Outcomes {
   private final Findings findings;
   private final BitSet committed = new BitSet();
   private final BitSet declined = new BitSet();
-  private final BitSet refused = new BitSet();
 
   Outcomes(TransferGenerator transferGenerator, Findings findings) {
     this.transferGenerator = transferGenerator;
@@ -59,11 +58,6 @@ final class Outcomes {
         && transferGenerator.deadlines().of(number) < System.currentTimeMillis();
   }
 
-  /** Notes that a transfer will not be sent again, and that no sending of it had any effect. */
-  synchronized void refused(long number) {
-    refused.set(Math.toIntExact(number));
-  }
-
   /** Every account exists, and none is ever below 0. */
   Answer judgeRead(Reply reply) {
     if (Ledger.balanceIn(reply).orElse(-1) >= 0) {
@@ -81,7 +75,6 @@ final class Outcomes {
     BitSet unanswered = Sweep.upTo(offered());
     unanswered.andNot(committed);
     unanswered.andNot(declined);
-    unanswered.andNot(refused);
     return unanswered;
   }
 }

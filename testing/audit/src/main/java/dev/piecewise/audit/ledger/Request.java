@@ -18,9 +18,6 @@ final class Request {
   /** How often it has been queued for sending. Whatever was planned for an earlier try is void. */
   int tries;
 
-  /** Its tries that were sent, and not refused. */
-  int unrefused;
-
   int lastNode = -1;
   boolean finished;
 

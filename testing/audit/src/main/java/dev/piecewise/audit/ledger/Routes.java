@@ -35,6 +35,7 @@ final class Routes implements Closeable {
 
   private final Dialler dialler;
   private final boolean pooled;
+  private final long silenceNanos;
   private long sweptNanos = System.nanoTime() - SWEEP_NANOS;
   private int turn;
 
@@ -42,12 +43,13 @@ final class Routes implements Closeable {
       throws IOException {
     this.listener = listener;
     this.dialler = cluster.dialler();
+    this.silenceNanos = traffic.habits().silence().toNanos();
     cluster.nodes().forEach(address -> nodes.add(new Node(nodes.size(), address)));
     Connections connections = traffic.connections();
     pooled = connections.use() == Connections.Use.POOLED;
     if (pooled) {
       // Enough that reads do not queue here, unseen by the nodes, before they count as silent.
-      double readsInSilence = traffic.readsPerSecondForALane() * LoadThread.SILENCE_NANOS / 1e9;
+      double readsInSilence = traffic.readsPerSecondForALane() * silenceNanos / 1e9;
       int readers =
           Math.max(
               READERS_PER_CONNECTION * connections.count(), (int) (readsInSilence / nodes.size()));
@@ -130,7 +132,7 @@ final class Routes implements Closeable {
     }
 
     boolean isPromising(Try attempt) {
-      boolean silent = owed > 0 && attempt.sentNanos() - quietSinceNanos > LoadThread.SILENCE_NANOS;
+      boolean silent = owed > 0 && attempt.sentNanos() - quietSinceNanos > silenceNanos;
       return !silent && attempt.request().lastNode != index;
     }
 

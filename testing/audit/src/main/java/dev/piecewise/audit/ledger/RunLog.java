@@ -29,30 +29,38 @@ final class RunLog {
 
   private final Cluster cluster;
   private final Deadlines deadlines;
+  private final Generators generators;
   private final List<TransferRecord> earlier = new ArrayList<>();
   private int number;
 
-  /** Reads the earlier runs. */
-  RunLog(Cluster cluster, Deadlines deadlines) throws IOException, InterruptedException {
+  /** Reads the earlier runs. All generators make the same calls, and generator 0 writes. */
+  RunLog(Cluster cluster, Deadlines deadlines, Generators generators)
+      throws IOException, InterruptedException {
     this.cluster = cluster;
     this.deadlines = deadlines;
+    this.generators = generators;
     for (; ; number++) {
       Optional<Plan[]> plans = read("plans", Plan[].class);
       if (plans.isEmpty()) {
         return;
       }
       Optional<TransferRecord[]> records = read("records", TransferRecord[].class);
-      if (records.isPresent()) {
-        earlier.addAll(List.of(records.get()));
-        continue;
-      }
-      var recovered = new ArrayList<TransferRecord>();
-      for (Plan plan : plans.get()) {
-        recovered.add(recover(plan));
-      }
-      end(recovered);
-      earlier.addAll(recovered);
+      earlier.addAll(records.isPresent() ? List.of(records.get()) : recoverAll(plans.get()));
     }
+  }
+
+  /** Nothing is written before every generator has seen that the run was cut short. */
+  private List<TransferRecord> recoverAll(Plan[] plans) throws IOException, InterruptedException {
+    var own = new ArrayList<TransferRecord>();
+    for (int index = generators.index(); index < plans.length; index += generators.count()) {
+      own.add(recover(plans[index]));
+    }
+    List<TransferRecord> all =
+        generators.gather(own.toArray(TransferRecord[]::new), TransferRecord[].class).stream()
+            .flatMap(Arrays::stream)
+            .toList();
+    end(all);
+    return all;
   }
 
   /** What these accounts held when this run began. */
@@ -70,8 +78,9 @@ final class RunLog {
     return Arrays.stream(accounts).map(balances::get).toArray();
   }
 
-  void begin(List<Plan> plans) throws IOException {
-    write("plans", plans);
+  /** Nothing is written before every generator has read the earlier runs. */
+  void begin(Plan own) throws IOException {
+    write("plans", generators.gather(own, Plan.class));
   }
 
   void end(List<TransferRecord> records) throws IOException {
@@ -100,6 +109,9 @@ final class RunLog {
 
   /** The count of chunks goes last, so a document is there whole or not at all. */
   private void write(String document, Object value) throws IOException {
+    if (generators.index() > 0) {
+      return;
+    }
     String text = Json.write(value);
     try (var client = new RetryingClient(cluster, 0, Sweep.PATIENCE)) {
       int chunks = 0;

@@ -3,20 +3,24 @@ package dev.piecewise.audit.ledger;
 import dev.piecewise.store.client.Cluster;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.client.RetryingClient;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Visits very many numbered keys, in parallel, in batches that each lie on one shard. */
 final class Sweep {
@@ -28,6 +32,10 @@ final class Sweep {
   private static final int BATCH = 200;
   private static final int WORKERS_PER_NODE = 4;
   private static final int MOST_WORKERS = 48;
+
+  /** So many numbers are sorted by shard at a time, which bounds the memory. */
+  private static final int WINDOW = 1 << 22;
+
   static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private final Cluster cluster;
@@ -63,53 +71,66 @@ final class Sweep {
 
   void visit(BitSet numbers, IntFunction<String> key, Visitor visitor)
       throws IOException, InterruptedException {
-    var next = new AtomicLong();
-    var workers = new ArrayList<Future<?>>();
+    int count = Math.min(MOST_WORKERS, WORKERS_PER_NODE * cluster.nodes().size());
     try (var threads = Executors.newCachedThreadPool()) {
-      int count = Math.min(MOST_WORKERS, WORKERS_PER_NODE * cluster.nodes().size());
-      for (int index = 0; index < count; index++) {
-        var retryingClient = new RetryingClient(cluster, index, PATIENCE);
-        workers.add(
-            threads.submit(
-                () -> {
-                  try (retryingClient) {
-                    work(numbers, next, key, visitor, retryingClient);
-                  }
-                  return null;
-                }));
-      }
-    }
-    for (Future<?> worker : workers) {
-      resultOf(worker);
-    }
-  }
-
-  /** Takes blocks of numbers until none is left, filling a batch for each shard as it goes. */
-  private void work(
-      BitSet numbers,
-      AtomicLong next,
-      IntFunction<String> key,
-      Visitor visitor,
-      RetryingClient retryingClient)
-      throws IOException {
-    Map<Integer, List<Integer>> byShard = new HashMap<>();
-    for (long from; (from = next.getAndAdd(BATCH)) < numbers.length(); ) {
-      for (int number = (int) from; number < from + BATCH; number++) {
-        if (numbers.get(number)) {
-          int shard = cluster.shardOf(key.apply(number));
-          List<Integer> batch = byShard.computeIfAbsent(shard, _ -> new ArrayList<>());
-          batch.add(number);
-          if (batch.size() == BATCH) {
-            visitor.visit(byShard.remove(shard), retryingClient);
-          }
+      for (long from = 0; from < numbers.length(); from += WINDOW) {
+        int to = (int) Math.min(numbers.length(), from + WINDOW);
+        Queue<IntList> tasks = divide(byShard(numbers, (int) from, to, key), count);
+        var workers = new ArrayList<Future<?>>();
+        for (int index = 0; index < count; index++) {
+          var retryingClient = new RetryingClient(cluster, index, PATIENCE);
+          workers.add(threads.submit(() -> work(tasks, visitor, retryingClient)));
+        }
+        for (Future<?> worker : workers) {
+          resultOf(worker);
         }
       }
     }
-    // In the same order, all the workers would crowd one shard after another.
-    var rest = new ArrayList<>(byShard.values());
-    Collections.shuffle(rest);
-    for (List<Integer> batch : rest) {
-      visitor.visit(batch, retryingClient);
+  }
+
+  private Collection<IntList> byShard(BitSet numbers, int from, int to, IntFunction<String> key) {
+    return IntStream.range(from, to)
+        .parallel()
+        .filter(numbers::get)
+        .boxed()
+        .collect(
+            Collectors.groupingBy(
+                number -> cluster.shardOf(key.apply(number)),
+                Collectors.toCollection(() -> (IntList) new IntArrayList())))
+        .values();
+  }
+
+  /**
+   * A task lies on one shard, and is at most one worker's share. So each shard has workers in
+   * proportion to its keys, and a slow one does not gather them all.
+   */
+  private static Queue<IntList> divide(Collection<IntList> shards, int workers) {
+    int most = Math.ceilDiv(shards.stream().mapToInt(List::size).sum(), workers);
+    var tasks = new ArrayList<IntList>();
+    shards.forEach(shard -> tasks.addAll(partition(shard, most)));
+    // In the same order, all the generators would crowd one shard after another.
+    Collections.shuffle(tasks);
+    return new ConcurrentLinkedQueue<>(tasks);
+  }
+
+  private static List<IntList> partition(IntList numbers, int size) {
+    return IntStream.iterate(0, at -> at < numbers.size(), at -> at + size)
+        .mapToObj(at -> numbers.subList(at, Math.min(numbers.size(), at + size)))
+        .toList();
+  }
+
+  private static Void work(Queue<IntList> tasks, Visitor visitor, RetryingClient retryingClient)
+      throws IOException {
+    try (retryingClient) {
+      for (IntList task; (task = tasks.poll()) != null; ) {
+        for (IntList batch : partition(task, BATCH)) {
+          visitor.visit(batch, retryingClient);
+        }
+      }
+      return null;
+    } finally {
+      // After a failure, the others end with the tasks that they have.
+      tasks.clear();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.piecewise.audit.ledger;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -22,6 +23,16 @@ public record Transfer(String name, long deadlineMillis, long from, long to, int
     String entry =
         TransferGenerator.key(from) + " pays " + TransferGenerator.key(to) + " " + amount + " ";
     return entry + ".".repeat(ENTRY_BYTES - entry.length());
+  }
+
+  /** The same, with an entry in each account's history. */
+  List<String> commandWithEntries() {
+    var words = new ArrayList<>(command());
+    String payer = TransferGenerator.key(from);
+    String payee = TransferGenerator.key(to);
+    words.addAll(List.of("XADD", "h:{" + payer + "}", payer, amount + " to " + payee));
+    words.addAll(List.of("XADD", "h:{" + payee + "}", payee, amount + " from " + payer));
+    return words;
   }
 
   public List<String> command() {

@@ -139,6 +139,10 @@ final class TransferGenerator {
     }
   }
 
+  List<String> commandOf(Transfer transfer) {
+    return skew.entries() ? transfer.commandWithEntries() : transfer.command();
+  }
+
   /** Draws as things are at the time of the transfer with this number. */
   long drawAccount(RandomGenerator random, long number) {
     return skew.hottestShare()

@@ -5,6 +5,7 @@ import static dev.piecewise.audit.history.HandMade.shows;
 import static dev.piecewise.audit.history.Violation.Kind.CYCLE;
 import static dev.piecewise.audit.history.Violation.Kind.REFUSED_WRITE;
 import static dev.piecewise.audit.history.Violation.Kind.UNSTEADY_ID;
+import static dev.piecewise.audit.history.Violation.Kind.WRONG_REPLY;
 
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +17,7 @@ class IdAnomaliesTest {
         """
         1 1-2 TXN t SET x a, = -INDOUBT
         2 3-4 TXN.STATUS t = +UNKNOWN
-        2 5-6 TXN t SET x a, = -TRYAGAIN
+        2 5-6 TXN t SET x a, = -INDOUBT
         2 7-8 TXN.STATUS t = +COMMITTED
         2 9-10 TXN t SET x b, = -IDREUSED
         2 11-12 GET x = a,
@@ -47,7 +48,7 @@ class IdAnomaliesTest {
   void aLateResendExpiresOnlyWithNoOutcomeOnRecord() {
     isAllowed(
         """
-        1 1-2 TXN t UNTIL 5 SET x a, = -TRYAGAIN
+        1 1-2 TXN t UNTIL 5 SET x a, = -INDOUBT
         1 6-7 TXN t UNTIL 5 SET x a, = -EXPIRED
         2 8-9 GET x = nil
         """);
@@ -99,13 +100,18 @@ class IdAnomaliesTest {
   }
 
   @Test
-  void aRefusedRequestHasAnOutcome() {
+  void anOutcomeComesBeforeAnyRequest() {
     shows(
         REFUSED_WRITE,
         """
-        1 1-2 TXN t SET x a, = -TRYAGAIN
-        2 3-4 TXN.STATUS t = +COMMITTED
+        2 1-2 TXN.STATUS t = +COMMITTED
+        1 3-4 TXN t SET x a, = -INDOUBT
         """);
+  }
+
+  @Test
+  void aTransactionIsToldThatItHadNoEffect() {
+    shows(WRONG_REPLY, "1 1-2 TXN t SET x a, = -TRYAGAIN");
   }
 
   @Test

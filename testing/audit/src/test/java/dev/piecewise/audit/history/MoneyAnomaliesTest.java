@@ -59,7 +59,7 @@ class MoneyAnomaliesTest {
         WRONG_MONEY,
         OPENING
             + """
-            1 3-4 TXN t ADDMIN account:a -30 0 ADD account:b 30 = -TRYAGAIN
+            1 3-4 TXN t UNTIL 2 ADDMIN account:a -30 0 ADD account:b 30 = -EXPIRED
             2 5-6 MGET account:a account:b = [70 130]
             """);
   }

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 final class FakeBank implements AutoCloseable {
   enum Defect {
     NONE,
-    /** Not defects of safety: the second node acts but never replies, or only says TRYAGAIN. */
+    /** Not defects of safety: the second node acts but never replies, or only refuses. */
     MUTE_NODE,
     BUSY_NODE,
     // Each of these strikes one transfer.
@@ -114,7 +114,7 @@ final class FakeBank implements AutoCloseable {
   private synchronized String answer(List<String> words, boolean second) {
     boolean transfer = words.size() > 2 && words.get(2).equals("ADDMIN");
     if (second && defect == Defect.BUSY_NODE) {
-      return "-TRYAGAIN busy\r\n";
+      return words.getFirst().equals("TXN") ? "-INDOUBT busy\r\n" : "-REFUSED busy\r\n";
     }
     if (transfer && defect == Defect.FORGETS_IDS_BEHIND_MUTE_NODE) {
       outcomes.clear();

@@ -11,7 +11,7 @@ class HottestShareTest {
   @Test
   void everyTransferTouchesOneShardAndMostTouchOneAccount() {
     var cluster = new Cluster(List.of(), slot -> slot % 4);
-    var skew = new Skew(Ledger.ZIPF, false, Skew.NEVER, true);
+    var skew = new Skew(Ledger.ZIPF, false, Skew.NEVER, true, false);
     var generator = new TransferGenerator(cluster, 100_000, skew, 1, Duration.ofHours(1));
     long hottest = generator.hottest();
     int ofHottest = 0;

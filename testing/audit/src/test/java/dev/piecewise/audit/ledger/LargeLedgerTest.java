@@ -67,6 +67,16 @@ class LargeLedgerTest {
   }
 
   @Test
+  void generatorsShareTheRecoveryOfARunThatWasCutShort() throws Exception {
+    try (var bank = founded(Defect.NONE)) {
+      together(3, it -> ledger(bank, ACCOUNTS, it).offer(BRIEF).await());
+
+      assertThat(together(2, it -> run(ledger(bank, ACCOUNTS, it))))
+          .allMatch(run -> run.verdict.passed());
+    }
+  }
+
+  @Test
   void aChangeToAnUntouchedAccountFailsTheAuditAndIsRefusedByTheNextRun() throws Exception {
     try (var bank = founded(Defect.NONE)) {
       Ledger ledger = ledger(bank, 100, Generators.alone());

@@ -35,6 +35,16 @@ class LatenciesTest {
   }
 
   @Test
+  void aLateCommitIsNoPartOfTheRate() {
+    transfers(300, 0, 0, Answer.COMMITTED, 250);
+    transfers(700, 0, 0, Answer.COMMITTED, 251);
+
+    assertThat(figures().committed()).isEqualTo(1_000);
+    assertThat(figures().committedPerSecond()).isEqualTo(3);
+    assertThat(figures().missedLimit()).contains("p99");
+  }
+
+  @Test
   void anUnansweredRequestIsInfinitelySlow() {
     transfers(998, 0, 0, Answer.COMMITTED, 1);
     transfers(2, 0, 0, Answer.NONE, 0);

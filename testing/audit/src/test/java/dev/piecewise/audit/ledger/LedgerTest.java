@@ -69,6 +69,28 @@ class LedgerTest {
   }
 
   @Test
+  void morePatientClientsWaitLongerBeforeTheyResend() throws Exception {
+    try (var bank = new FakeBank(Defect.MUTE_NODE)) {
+      var ledger = new Ledger(bank.cluster(), 100, Ledger.ZIPF, 1, Duration.ofHours(1));
+      ledger.openAccounts();
+      var patient = RetryPolicy.STANDARD.resendingAfter(Duration.ofSeconds(1));
+      var traffic =
+          new Traffic(
+              BRIEF.transfersPerSecond(),
+              Duration.ZERO,
+              BRIEF.measured(),
+              1,
+              BRIEF.connections(),
+              patient);
+
+      LoadStatistics figures = ledger.offer(traffic).await();
+
+      assertThat(figures.unanswered()).isZero();
+      assertThat(figures.all().p99Ms()).isGreaterThanOrEqualTo(1_000);
+    }
+  }
+
+  @Test
   void aRefusalIsRetriedAndIsNoAnswer() throws Exception {
     Run run = runAgainst(Defect.BUSY_NODE);
 

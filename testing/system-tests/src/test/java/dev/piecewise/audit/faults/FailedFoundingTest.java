@@ -26,7 +26,12 @@ class FailedFoundingTest {
     shim.get().begin(trouble, "*/log/*.log", 0);
     var command = new ArrayList<>(new InProcessSubcommands().launcher());
     command.addAll(
-        List.of("node", "--found", "--witness=none", "--id=0", "--data=" + dir.resolve("node")));
+        List.of(
+            "node",
+            "--found",
+            "--witnesses=127.0.0.1:3",
+            "--id=0",
+            "--data=" + dir.resolve("node")));
     command.addAll(List.of("--cluster=books", "--shards=1", "--member=127.0.0.1:1,127.0.0.1:2"));
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().putAll(shim.get().environment());

@@ -62,7 +62,7 @@ class DemoAndBenchTest {
   void anInterruptedDemoCleansUpToo() throws Exception {
     Process demo = demo();
     readUntil(demo.inputReader(), "Opening");
-    assertThat(demo.children()).hasSize(3);
+    assertThat(demo.children()).as("three nodes and a witness").hasSize(4);
 
     demo.destroy();
     demo.waitFor();
@@ -74,7 +74,7 @@ class DemoAndBenchTest {
     Process demo = demo();
     readUntil(demo.inputReader(), "Opening");
     List<ProcessHandle> nodes = demo.children().toList();
-    assertThat(nodes).hasSize(3);
+    assertThat(nodes).as("three nodes and a witness").hasSize(4);
 
     demo.toHandle().destroyForcibly();
     long deadlineNanos = System.nanoTime() + TestCluster.PATIENCE.toNanos();
@@ -119,7 +119,12 @@ class DemoAndBenchTest {
       JsonNode report = cluster.run("bench", brief, "--json").succeeds().json();
 
       assertThat(report.get("audit_passed").asBoolean()).isTrue();
-      assertThat(report.get("committed_per_second").asDouble()).isBetween(350.0, 600.0);
+      assertThat(report.at("/figures/committed").asLong()).isBetween(700L, 1200L);
+      assertThat(report.get("committed_per_second").asDouble())
+          .isEqualTo(
+              (report.at("/figures/committed").asLong()
+                      - report.at("/figures/committed_late").asLong())
+                  / 2.0);
       assertThat(report.at("/figures/reads/p99_ms").asDouble()).isPositive();
       assertThat(report.at("/costs/cpu_micros_per_commit").asDouble()).isPositive();
       assertThat(report.at("/audit/transfers").asLong())
@@ -128,10 +133,12 @@ class DemoAndBenchTest {
 
       String node = "127.0.0.1:" + cluster.port(1);
       assertThat(Verb.run("bench", "--connect", node, brief, "--reuse").succeeds().out())
-          .contains("The audit passed");
+          .containsSubsequence("Waits, in ms", "offered in-time", "The audit passed");
 
-      JsonNode ladder = cluster.run("bench", brief, "--rate=600", "--json").succeeds().json();
-      assertThat(ladder.at("/steps/1/committed_per_second").asDouble()).isPositive();
+      // It stops climbing where the cluster falls behind, which a new one may at 500 a second.
+      String[] slow = {"--rate=20,40", "--time=4s", "--warm-up=1s", "--accounts=5000"};
+      JsonNode ladder = cluster.run("bench", slow, "--json").succeeds().json();
+      assertThat(ladder.at("/steps/1/figures/committed").asLong()).isPositive();
 
       String[] fault = {"--fault=pause", "--faults=1", "--away=1s", "--rest=1s"};
       JsonNode stall = cluster.run("bench", brief, fault, "--json").succeeds().json();

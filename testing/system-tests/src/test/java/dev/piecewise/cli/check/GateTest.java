@@ -26,6 +26,9 @@ public class GateTest {
   /** No test waits for it, since all their searches are exhausted. */
   private static final String AGES = "5m";
 
+  /** For an endless search. It includes the start of the gate, which took 12 s on crowded cores. */
+  private static final String A_WHILE = "25s";
+
   private static final String ENDLESS = "Search.deep(Bounds.standard(), 1L << 50, 5)";
 
   @TempDir Path folder;
@@ -154,7 +157,7 @@ public class GateTest {
     assertThat(check(AGES).get("verdict").asText()).isEqualTo("pass");
     makeTheMoonRare();
     for (int run = 0; run < 2; run++) {
-      JsonNode gate = check("12s");
+      JsonNode gate = check(A_WHILE);
       assertThat(texts(gate.at("/edit/reached_by"))).containsExactly("far");
       assertThat(gate.at("/checks/2/result").asText()).isEqualTo("sampled");
       assertThat(gate.get("verdict").asText()).isEqualTo("inconclusive");
@@ -174,41 +177,142 @@ public class GateTest {
             .replace("sum == 2", "sum == 3")
             .replace(
                 "of(\"far\")", "of(\"far\").search(Search.deep(Bounds.standard(), 1L << 50, 5))");
-    JsonNode gate = check("12s", "--overtime", "1s");
+    JsonNode gate = check(A_WHILE, "--overtime", "1s");
     assertThat(gate.get("verdict").asText()).isEqualTo("inconclusive");
     assertThat(gate.at("/checks/2/covered").asText()).contains("no run is known to reach a refund");
   }
 
   @Test
-  void norHasItInAFreshCheckoutWhateverRunsWereCommitted() throws Exception {
+  void norHasItInAFreshCheckout() throws Exception {
     addFarCheck();
-    assertThat(check(null, "--save-goal-runs").get("verdict").asText()).isEqualTo("pass");
+    assertThat(check(null).get("verdict").asText()).isEqualTo("pass");
     makeTheMoonRare();
     source = source.replace("== 2)", "== -1)");
-    JsonNode gate = check("12s", "--overtime", "1s", "--verdicts", "fresh");
+    JsonNode gate = check(A_WHILE, "--overtime", "1s", "--verdicts", "fresh");
     assertThat(gate.get("verdict").asText()).isEqualTo("inconclusive");
     assertThat(gate.at("/checks/2/covered").asText()).contains("no run is known to reach the moon");
+    assertThat(gate.get("advice").asText()).startsWith("Run ./piecewise check first");
   }
 
   @Test
-  void aDamagedArchiveOfRunsIsIgnored() throws Exception {
-    Files.writeString(folder.resolve(GoalRunArchive.NAME), "<<<<<<< HEAD");
-    assertThat(check(AGES).get("verdict").asText()).isEqualTo("pass");
+  void aDamagedFullRunIsIgnored() throws Exception {
+    Files.writeString(Files.createDirectories(fullRun().getParent()).resolve(fullRun()), "<<<");
+    assertThat(check(AGES).findValuesAsText("result")).containsExactly("exhausted", "exhausted");
   }
 
   @Test
   void soIsAFolderInItsPlace() throws Exception {
-    Files.createDirectory(folder.resolve(GoalRunArchive.NAME));
+    Files.createDirectories(fullRun());
     assertThat(check(AGES).get("verdict").asText()).isEqualTo("pass");
+  }
+
+  private Path fullRun() {
+    return folder.resolve(".piecewise/verdicts/full-run.jar");
+  }
+
+  private List<String> resultsAfter(String old, String edited) throws Exception {
+    assertThat(source).contains(old);
+    String before = source;
+    source = source.replace(old, edited);
+    List<String> results = check(AGES).findValuesAsText("result");
+    source = before;
+    return results;
+  }
+
+  @Test
+  void afterAFullRunOnlyTheChecksThatExecutedAnEditedMethodRun() throws Exception {
+    addFarCheck();
+    check(null);
+    assertThat(check(AGES, "--seed", "7").findValuesAsText("result")).containsOnly("remembered");
+    assertThat(resultsAfter("sum = context.choose(3)", "sum = context.choose(4)"))
+        .containsExactly("exhausted", "exhausted", "remembered");
+    assertThat(resultsAfter("== 2 &", "== 1 &"))
+        .containsExactly("remembered", "remembered", "exhausted");
+  }
+
+  @Test
+  void aNewOverrideCountsForTheChecksThatHadItsClass() throws Exception {
+    addFarCheck();
+    source =
+        source
+            .replace("class Till implements", "class Till extends Drawer implements")
+            .replace("sum = context.choose(3);", "sum = 6 / coins();")
+            .replace(
+                "static Check of(",
+                "static class Drawer { int coins() { return 1; } }\nstatic Check of(");
+    check(null);
+    assertThat(resultsAfter("int sum;", "int sum; int coins() { return 0; }"))
+        .contains("violated")
+        .endsWith("remembered");
+  }
+
+  /** Only the first check to use the constant runs its initializer. */
+  @Test
+  void whatAnInitializerCallsCountsForEveryCheck() throws Exception {
+    source =
+        source
+            .replace("context.choose(3)", "context.choose(Rates.WAYS)")
+            .replace(
+                "static Check of(",
+                "static class Rates { static final int WAYS = ways(); static int ways() { return 3;"
+                    + " } }\n"
+                    + "static Check of(");
+    check(null);
+    assertThat(resultsAfter("return 3;", "return 4;")).containsExactly("exhausted", "exhausted");
+  }
+
+  @Test
+  void aCheckThatMayUseAnothersCacheIsNeverLeftOut() throws Exception {
+    addFarCheck();
+    source = source.replace("of(\"b\")", "of(\"b\").ignoringStatic(\"Checks\")");
+    check(null);
+    assertThat(resultsAfter("== 2 &", "== 1 &"))
+        .containsExactly("remembered", "exhausted", "exhausted");
+  }
+
+  @Test
+  void whatBuildsTheChecksCountsForAllOfThem() throws Exception {
+    check(null);
+    assertThat(resultsAfter("real(\"till\")", "real(\"box\")"))
+        .containsExactly("exhausted", "exhausted");
+  }
+
+  @Test
+  void anEditedMethodThatIsNoLongerExecutedHasNotPassed() throws Exception {
+    source =
+        source.replace(
+            "choose(3);", "choose(3);\nif (sum == 2) refund(); }\nvoid refund() { sum = 0;");
+    check(null);
+    source = source.replace("sum == 2", "sum == 3").replace("sum = 0", "sum = 1");
+    JsonNode gate = check(AGES);
+    assertThat(gate.get("verdict").asText()).isEqualTo("inconclusive");
+    assertThat(gate.get("advice").asText()).contains("Checks$Till.refund");
+  }
+
+  @Test
+  void aGoalThatAnEditPutsOutOfReachIsMissedAfterAFullRunToo() throws Exception {
+    addFarCheck();
+    check(null);
+    source = source.replace("== 2)", "== -1)");
+    JsonNode gate = check(AGES);
+    assertThat(gate.findValuesAsText("result"))
+        .containsExactly("remembered", "remembered", "inconclusive");
+    assertThat(gate.get("verdict").asText()).isEqualTo("inconclusive");
+  }
+
+  @Test
+  void aFullRunTrustsNoPassOfTheGate() throws Exception {
+    check(AGES);
+    assertThat(check(null, "a").findValuesAsText("result")).containsExactly("exhausted");
+    assertThat(check(null).findValuesAsText("result")).containsExactly("exhausted", "exhausted");
   }
 
   @Test
   void aPartialSampleIsNamedAndCountsForNoOtherRun() throws Exception {
     addFarCheck();
-    assertThat(check(null, "--save-goal-runs", "--verdicts", "other").get("verdict").asText())
-        .isEqualTo("pass");
+    assertThat(check(null).get("verdict").asText()).isEqualTo("pass");
     makeTheMoonRare();
-    JsonNode gate = check("12s");
+    JsonNode gate = check(A_WHILE, "--all");
     assertThat(gate.get("verdict").asText()).isEqualTo("pass");
     assertThat(gate.findValuesAsText("partial")).containsExactly("false", "false", "true");
     assertThat(gate.at("/checks/2/covered").asText()).contains(Result.PARTIAL + "the moon");

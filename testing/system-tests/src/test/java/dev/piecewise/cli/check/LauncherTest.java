@@ -10,7 +10,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +67,20 @@ class LauncherTest {
 
     assertThat(launch(root, "check")).contains("Compiling").doesNotContain("find:", "Building");
     assertThat(root.resolve("cli/target/edits/sources")).content().contains("Till.java");
+  }
+
+  @Test
+  void ofLaunchersThatStartTogetherOnlyOneBuilds(@TempDir Path root) throws Exception {
+    install(root);
+    Files.delete(root.resolve("cli/target/built"));
+    Files.writeString(root.resolve("bin/mvn"), "#!/bin/sh\necho built >>builds\nsleep 1\n");
+    try (var threads = Executors.newCachedThreadPool()) {
+      Callable<String> launcher = () -> launch(root, "status");
+      for (var ended : threads.invokeAll(Collections.nCopies(3, launcher))) {
+        assertThat(ended.get()).contains("Piecewise status");
+      }
+    }
+    assertThat(root.resolve("builds")).hasContent("built");
   }
 
   private static void install(Path root) throws IOException {

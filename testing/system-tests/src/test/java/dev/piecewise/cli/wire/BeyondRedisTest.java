@@ -43,23 +43,24 @@ class BeyondRedisTest {
   void anIdKeepsItsOutcomeAtEveryNode() throws IOException {
     List<String> early = words("TXN early ADD bob 30 ADDMIN alice -30 0");
     List<String> deposit = words("TXN deposit IFABSENT alice ADD alice 100");
-    assertThat(client.call("TXN.STATUS", "early")).isEqualTo("+UNKNOWN\r\n");
-    assertThat(client.call(early)).isEqualTo("+DECLINED 1\r\n");
-    assertThat(client.call(deposit)).isEqualTo(COMMITTED);
+    assertThat(client.insist("TXN.STATUS", "early")).isEqualTo("+UNKNOWN\r\n");
+    assertThat(client.insist(early)).isEqualTo("+DECLINED 1\r\n");
+    assertThat(client.insist(deposit)).isEqualTo(COMMITTED);
 
-    assertThat(elsewhere.call(early)).isEqualTo("+DECLINED 1\r\n");
-    assertThat(elsewhere.call(deposit)).isEqualTo(COMMITTED);
-    assertThat(elsewhere.call("TXN.STATUS", "deposit")).isEqualTo(COMMITTED);
-    assertThat(elsewhere.call(words("TXN deposit ADD alice 1"))).startsWith("-IDREUSED ");
-    assertThat(elsewhere.call("MGET", "alice", "bob")).isEqualTo("*2\r\n$3\r\n100\r\n$-1\r\n");
+    assertThat(elsewhere.insist(early)).isEqualTo("+DECLINED 1\r\n");
+    assertThat(elsewhere.insist(deposit)).isEqualTo(COMMITTED);
+    assertThat(elsewhere.insist("TXN.STATUS", "deposit")).isEqualTo(COMMITTED);
+    assertThat(elsewhere.insist(words("TXN deposit ADD alice 1"))).startsWith("-IDREUSED ");
+    assertThat(elsewhere.insist("MGET", "alice", "bob")).isEqualTo("*2\r\n$3\r\n100\r\n$-1\r\n");
   }
 
   @Test
   void aDeadlineMustBeNeitherPastNorFarOff() throws IOException {
     long now = System.currentTimeMillis();
-    assertThat(client.call(words("TXN past UNTIL 1 SET dated 1"))).startsWith("-EXPIRED ");
-    assertThat(client.call(words("TXN far UNTIL " + 2 * now + " SET dated 1"))).startsWith("-ERR ");
-    assertThat(client.call(words("TXN near UNTIL " + (now + 600_000) + " IFABSENT dated")))
+    assertThat(client.insist(words("TXN past UNTIL 1 SET dated 1"))).startsWith("-EXPIRED ");
+    assertThat(client.insist(words("TXN far UNTIL " + 2 * now + " SET dated 1")))
+        .startsWith("-ERR ");
+    assertThat(client.insist(words("TXN near UNTIL " + (now + 600_000) + " IFABSENT dated")))
         .isEqualTo(COMMITTED);
   }
 
@@ -78,11 +79,15 @@ class BeyondRedisTest {
   @Test
   void aThousandLongKeysCanBeWatchedAndWritten() throws IOException {
     List<String> keys = IntStream.range(0, 1_000).mapToObj("%01024d"::formatted).toList();
-    assertThat(client.call(command("WATCH", keys.stream()))).isEqualTo(OK);
-    client.call("MULTI");
-    client.call(command("MSET", keys.stream().flatMap(key -> Stream.of(key, "1"))));
-    assertThat(client.call("EXEC")).isEqualTo("*1\r\n" + OK);
-    assertThat(elsewhere.call(command("EXISTS", keys.stream()))).isEqualTo(":1000\r\n");
+    RawClient.Exchange transaction =
+        () -> {
+          assertThat(client.insist(command("WATCH", keys.stream()))).isEqualTo(OK);
+          client.call("MULTI");
+          client.call(command("MSET", keys.stream().flatMap(key -> Stream.of(key, "1"))));
+          return client.call("EXEC");
+        };
+    assertThat(RawClient.untilOutcome(transaction)).isEqualTo("*1\r\n" + OK);
+    assertThat(elsewhere.insist(command("EXISTS", keys.stream()))).isEqualTo(":1000\r\n");
   }
 
   @Test
@@ -90,11 +95,11 @@ class BeyondRedisTest {
     List<String> keys = IntStream.range(0, 14).mapToObj(key -> "large" + key).toList();
     for (List<String> half : List.of(keys.subList(0, 7), keys.subList(7, 14))) {
       assertThat(
-              client.call(command("MSET", half.stream().flatMap(key -> Stream.of(key, LARGEST)))))
+              client.insist(command("MSET", half.stream().flatMap(key -> Stream.of(key, LARGEST)))))
           .isEqualTo(OK);
     }
-    assertThat(client.call("APPEND", "large0", "v")).startsWith("-ERR too large");
-    assertThat(client.call(command("MGET", keys.stream()))).startsWith("-ERR too large");
+    assertThat(client.insist("APPEND", "large0", "v")).startsWith("-ERR too large");
+    assertThat(client.insist(command("MGET", keys.stream()))).startsWith("-ERR too large");
 
     client.send(keys.stream().map(key -> List.of("GET", key)).toList());
     for (int read = 0; read < keys.size(); read++) {
@@ -104,7 +109,7 @@ class BeyondRedisTest {
 
   @Test
   void aPipelineInOneSlotMayReadMoreThanOneTransactionMay() throws IOException {
-    assertThat(client.call("SET", "{slot}large", LARGEST)).isEqualTo(OK);
+    assertThat(client.insist("SET", "{slot}large", LARGEST)).isEqualTo(OK);
     var commands = new ArrayList<>(List.of(words("INCR {slot}count")));
     IntStream.range(0, 14).forEach(_ -> commands.add(words("MGET" + " {slot}large".repeat(7))));
     commands.add(words("INCR {slot}count"));
@@ -120,7 +125,7 @@ class BeyondRedisTest {
 
   @Test
   void thousandsOfAppendsToALargeValueNeitherStallNorKillItsLeader() throws IOException {
-    assertThat(client.call("SET", "growing", "v".repeat(1_000_000))).isEqualTo(OK);
+    assertThat(client.insist("SET", "growing", "v".repeat(1_000_000))).isEqualTo(OK);
     assertThat(execRepeated(8_000, "APPEND growing v", "GET growing"))
         .startsWith("-EXECABORT ")
         .contains("too large");

@@ -84,7 +84,7 @@ class DefaultSettingsTest {
   @Test
   void redissonHearsThatAWriteIsInDoubtBeforeItTimesOut() throws Exception {
     try (var cluster = TestCluster.start(dir, 3, 1, "--suspect-after", "10000")) {
-      int leader = cluster.status().ownerOf(0).leader();
+      int leader = cluster.awaitLeader(0);
       List<Integer> followers = List.of((leader + 1) % 3, (leader + 2) % 3);
       var counter = redisson(cluster, leader).getAtomicLong("k");
       counter.set(0);

@@ -175,7 +175,7 @@ class HostileClientsTest {
     assertThat(crowd(2_000, at -> "APPEND " + keys.get(at % 500) + " v"))
         .allMatch(reply -> reply.matches(":.*|-REFUSED|-INDOUBT"));
     String tests = keys.stream().map(key -> " IFEQ " + key + " v").collect(Collectors.joining());
-    assertThat(crowd(30, at -> "TXN test" + at + tests)).isSubsetOf("+DECLINED", "-TRYAGAIN");
+    assertThat(crowd(30, at -> "TXN test" + at + tests)).isSubsetOf("+DECLINED", "-INDOUBT");
     assertThat(crowd(1, _ -> "DEL " + all)).containsOnly(":700");
   }
 

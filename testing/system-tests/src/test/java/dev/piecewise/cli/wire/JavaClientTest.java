@@ -160,6 +160,7 @@ class JavaClientTest {
         var hasty = to(ours, 0).patience(Duration.ZERO).connect()) {
       Transaction pay = Transaction.withId("pay").add("a", 1).get("a");
       ours.kill(0);
+      ours.killWitness(0);
       Path other = dir.resolve("theirs");
       try {
         Verb.run("up", "--dir", other, "--nodes=1", "--shards=1", "--port", ours.port(0))
@@ -179,6 +180,7 @@ class JavaClientTest {
       } finally {
         Verb.run("down", "--dir", other);
       }
+      ours.startWitness(0);
       ours.start(0);
       assertThat(client.commit(pay).orThrow().number(0)).isEqualTo(1);
     }

@@ -6,8 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.piecewise.cli.Http;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.store.admin.Ports;
-import dev.piecewise.store.server.node.Address;
-import java.io.IOException;
+import dev.piecewise.store.node.Address;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,10 +45,13 @@ class MonitoringToolsTest {
   void promtoolAcceptsTheMetricsAndEachAlertFiresOnSeriesThatExist() throws Exception {
     Programs.require("promtool", "prometheus");
     try (var client = new RawClient(cluster.port(0))) {
-      insist(client, "TXN", "t1", "ADD", "a", "1", "ADD", "b", "1");
-      insist(client, "tXn", "t2", "ADDMIN", "a", "-5", "0");
+      client.insist("MSET", "a", "0", "b", "0", "t1", "0", "t2", "0");
+      client.insist("TXN", "t1", "ADD", "a", "1", "ADD", "b", "1");
+      client.insist("TXN", "t1", "ADD", "a", "1", "ADD", "b", "1");
+      client.insist("tXn", "t2", "ADDMIN", "a", "-5", "0");
       client.call("no\"}such\ncommand");
     }
+    cluster.awaitMetric(0, "piecewise_transactions_total{outcome=\"declined\"}", 1);
     Http scrape = Http.get(cluster.http(0), "/metrics");
     assertThat(scrape.metric("piecewise_transactions_total{outcome=\"committed\"}")).isOne();
     assertThat(scrape.metric("piecewise_transactions_total{outcome=\"declined\"}")).isOne();
@@ -59,10 +61,14 @@ class MonitoringToolsTest {
     Path cases = Path.of("src/test/resources/wire/alerts-test.yml");
     Programs.run(dir, "", List.of("promtool", "check", "rules", ALERTS.toString()));
     Programs.run(dir, "", List.of("promtool", "test", "rules", cases.toString()));
+    String ofWitness = Http.get(cluster.witnesses().http(0), "/metrics").body();
+    assertThat(Programs.run(dir, ofWitness, List.of("promtool", "check", "metrics"))).isBlank();
     assertThat(Pattern.compile("piecewise_\\w+").matcher(Files.readString(ALERTS)).results())
         .isNotEmpty()
         .allSatisfy(
-            name -> assertThat(scrape.body()).containsPattern("\n" + name.group() + "[ {]"));
+            name ->
+                assertThat(scrape.body() + ofWitness)
+                    .containsPattern("\n" + name.group() + "[ {]"));
   }
 
   @Test
@@ -78,8 +84,8 @@ class MonitoringToolsTest {
     Programs.require("redis-cli", "redis-tools");
     long keys;
     try (var client = new RawClient(cluster.port(1))) {
-      insist(client, "MSET", "x", "1", "y", "2", "z", "3");
-      keys = Long.parseLong(insist(client, "DBSIZE").substring(1).strip());
+      client.insist("MSET", "x", "1", "y", "2", "z", "3");
+      keys = Long.parseLong(client.insist("DBSIZE").substring(1).strip());
     }
     var address = new Address("127.0.0.1", Ports.freeFor(1));
     Process exporter =
@@ -157,7 +163,7 @@ class MonitoringToolsTest {
         var client = new RawClient(cluster.port(1))) {
       jedis.configSet("slowlog-log-slower-than", "0");
       client.call("AUTH", "operator", "hunter2");
-      insist(client, "SET", "large", "v".repeat(1_000));
+      client.insist("SET", "large", "v".repeat(1_000));
       client.call("MULTI");
       client.call("INCR", "m");
       client.call("EXEC");
@@ -240,13 +246,5 @@ class MonitoringToolsTest {
     } catch (CompletionException _) {
       return new Http(0, "");
     }
-  }
-
-  private static String insist(RawClient client, String... words) throws IOException {
-    String reply;
-    do {
-      reply = client.call(words);
-    } while (reply.matches("(?s)-(REFUSED|TRYAGAIN|INDOUBT).*"));
-    return reply;
   }
 }

@@ -28,6 +28,19 @@ final class RandomCommands {
           "text",
           "\r\n\u00fe");
 
+  /** Whether in seconds or milliseconds, each has long passed, is far off, or is no time. */
+  private static final List<String> TIMES =
+      List.of(
+          "9000000000000",
+          "9000000000700",
+          "8000000000000",
+          "8000000000000",
+          "1",
+          "0",
+          "-1",
+          "x",
+          "9223372036854776");
+
   /** K is a key, V a value and O an option of SET. A form that is listed twice is likelier. */
   private static final List<String> FORMS =
       List.of(
@@ -100,7 +113,7 @@ final class RandomCommands {
     this(random, List.of());
   }
 
-  /** In {@code moreForms}, N is a small number. */
+  /** In {@code moreForms}, N is a small number, T a Unix time and C a condition of EXPIRE. */
   RandomCommands(Random random, List<String> moreForms) {
     this.random = random;
     forms.addAll(moreForms);
@@ -115,6 +128,8 @@ final class RandomCommands {
             case "K" -> pick(KEYS);
             case "V" -> pick(random.nextInt(5) == 0 ? AWKWARD : SMALL_NUMBERS);
             case "N" -> Integer.toString(random.nextInt(-6, 7));
+            case "T" -> pick(TIMES);
+            case "C" -> pick(List.of("NX", "XX", "GT", "LT", "gt", "what"));
             case "O" -> pick(List.of("NX", "nx", "XX", "GET", "get", "KEEPTTL", "what"));
             default -> random.nextBoolean() ? part : part.toLowerCase(Locale.ROOT);
           });

@@ -2,6 +2,8 @@ package dev.piecewise.cli.wire;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.store.client.Reply;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -9,10 +11,15 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 
 /** A client that shows replies byte for byte. Each char of a string stands for one byte. */
 final class RawClient implements AutoCloseable {
+  private static final Duration PAUSE = Duration.ofMillis(50);
+
   private final Socket socket;
   private final InputStream in;
 
@@ -103,15 +110,41 @@ final class RawClient implements AutoCloseable {
     socket.close();
   }
 
-  /** The reply on one line, once it is no refusal. A TXN is also sent again if it is in doubt. */
+  /** The first outcome of a command that is safe to repeat. See {@link #untilOutcome}. */
+  String insist(String... words) throws IOException {
+    return insist(List.of(words));
+  }
+
+  String insist(List<String> words) throws IOException {
+    return untilOutcome(() -> call(words));
+  }
+
+  /** The same on one line, for a command whose words have spaces between them. */
   String settled(String command) throws IOException {
-    String reply;
-    int tries = 0;
-    do {
-      reply = call(command.split(" "));
-    } while (++tries < 100
-        && reply.matches(
-            command.startsWith("TXN") ? "(?s)-(TRYAGAIN|INDOUBT).*" : "(?s)-REFUSED.*"));
-    return reply.replace("\r\n", " ").strip();
+    return insist(command.split(" ")).replace("\r\n", " ").strip();
+  }
+
+  interface Exchange {
+    String reply() throws IOException;
+  }
+
+  /**
+   * Does what docs/wire.md tells a client to do: after a refusal or a doubt, it pauses and sends
+   * again. If that lasts, it returns the last such reply. It is not for tests of when a node
+   * refuses.
+   */
+  static String untilOutcome(Exchange exchange) throws IOException {
+    Instant deadline = Instant.now().plus(TestCluster.PATIENCE);
+    String reply = exchange.reply();
+    while (asksAgain(reply) && Instant.now().isBefore(deadline)) {
+      System.out.print("Sent again after " + reply);
+      LockSupport.parkNanos(PAUSE.toNanos());
+      reply = exchange.reply();
+    }
+    return reply;
+  }
+
+  static boolean asksAgain(String reply) {
+    return reply.startsWith("-") && new Reply.Failure(reply.substring(1)).asksAgain();
   }
 }

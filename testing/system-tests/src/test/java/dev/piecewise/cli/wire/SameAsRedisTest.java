@@ -26,6 +26,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SameAsRedisTest {
   private static final int EPISODES = Integer.getInteger("episodes", 150);
   private static final int PIPELINES_EACH = 20;
+
+  /** A machine may stall now and then. A cluster that refuses more often than this is at fault. */
+  private static final int MOST_REPEATS = 2;
+
   private static final Set<String> NOT_IN_MULTI = Set.of("DBSIZE", "FLUSHALL", "SCAN");
   private static final List<String> READ_ALL =
       Stream.concat(Stream.of("MGET"), RandomCommands.KEYS.stream()).toList();
@@ -53,7 +57,8 @@ class SameAsRedisTest {
   @ParameterizedTest
   @ValueSource(strings = {"2", "3"})
   void generatedPipelinesGetTheSameReplies(String protocol) throws IOException {
-    for (int seed = 0; seed < EPISODES; seed++) {
+    int repeats = 0;
+    for (int seed = 0; seed < EPISODES; ) {
       try (var first = new Twins(0, protocol);
           var second = new Twins(1, protocol);
           var observer = new Twins(2, protocol)) {
@@ -63,6 +68,9 @@ class SameAsRedisTest {
         for (int pipeline = 0; inStep && pipeline < PIPELINES_EACH; pipeline++) {
           inStep = comparePipeline(random.nextInt(3) == 0 ? second : first, observer, random, seed);
         }
+        seed++;
+      } catch (NoOutcome reply) {
+        assertThat(++repeats).as(reply.getMessage()).isLessThanOrEqualTo(MOST_REPEATS);
       }
     }
     assertThat(execEndings).containsKeys("committed", "touched", "refused", "failed");
@@ -72,6 +80,21 @@ class SameAsRedisTest {
   void rangesAndRenamesGetTheSameRepliesToo() throws IOException {
     List<String> forms = List.of("GETRANGE K N N", "SETRANGE K N V", "RENAME K K", "RENAMENX K K");
     moreForms = Collections.nCopies(3, forms).stream().flatMap(List::stream).toList();
+    generatedPipelinesGetTheSameReplies("2");
+  }
+
+  @Test
+  void expiriesGetTheSameRepliesToo() throws IOException {
+    moreForms =
+        List.of(
+            """
+            SET K V EXAT T; SET K V PXAT T O; SET K V PXAT 9000000000000; SET K V O PXAT T; \
+            GETEX K; GETEX K PXAT 1; GETEX K EXAT 7000000000; GETEX K PERSIST; PERSIST K; EXPIRE K -1; PEXPIRE K 0 C; \
+            EXPIREAT K T; PEXPIREAT K T; PEXPIREAT K T C; PEXPIREAT K T C; EXPIREAT K T C C; \
+            EXPIRETIME K; PEXPIRETIME K; PEXPIRETIME K; PEXPIRETIME K; SETEX K 0 V; PSETEX K x V; \
+            RENAME K K; RENAME K K; RENAMENX K K; RENAMENX K K; SETRANGE K N V\
+            """
+                .split("; ", -1));
     generatedPipelinesGetTheSameReplies("2");
   }
 
@@ -115,7 +138,7 @@ class SameAsRedisTest {
 
   private static List<String> keys(RawClient client, String pattern) throws IOException {
     return client
-        .call("KEYS", pattern)
+        .insist("KEYS", pattern)
         .lines()
         .skip(1)
         .filter(line -> !line.startsWith("$"))
@@ -201,6 +224,9 @@ class SameAsRedisTest {
     for (int index = 0; index < commands.size(); index++) {
       String reply = twins.ours.reply();
       String where = "seed %d, reply %d to %s".formatted(seed, index, commands);
+      if (RawClient.asksAgain(reply)) {
+        throw new NoOutcome(where + ": " + reply);
+      }
       if (failedInExec && index == commands.size() - 1) {
         String abort = "-EXECABORT Transaction discarded because of: ";
         assertThat(reply).as(where).startsWith(abort);
@@ -209,7 +235,7 @@ class SameAsRedisTest {
         assertThat(reply).as(where).isEqualTo(expected.get(index));
       }
     }
-    assertThat(observer.ours.call(READ_ALL))
+    assertThat(observer.ours.insist(READ_ALL))
         .as("seed %d, after %s", seed, commands)
         .isEqualTo(data);
     return !failedInExec;
@@ -231,13 +257,22 @@ class SameAsRedisTest {
     String cursor = "0";
     do {
       List<String> lines =
-          client.call("SCAN", cursor, "MATCH", pattern, "COUNT", count).lines().toList();
+          client.insist("SCAN", cursor, "MATCH", pattern, "COUNT", count).lines().toList();
       cursor = lines.get(2);
       for (int line = 5; line < lines.size(); line += 2) {
         keys.add(lines.get(line));
       }
     } while (!cursor.equals("0"));
     return keys;
+  }
+
+  /** Redis has run a command that we may not have, so the episode must begin again. */
+  private static final class NoOutcome extends IOException {
+    private static final long serialVersionUID = 1;
+
+    NoOutcome(String message) {
+      super(message);
+    }
   }
 
   /** One client of a node, and its twin at Redis. */
@@ -254,7 +289,10 @@ class SameAsRedisTest {
     }
 
     void same(List<String> command) throws IOException {
-      assertThat(ours.call(command)).as("%s", command).isEqualTo(theirs.call(command));
+      boolean isSafeToRepeat = !Set.of("DEL", "INCRBYFLOAT").contains(command.getFirst());
+      assertThat(isSafeToRepeat ? ours.insist(command) : ours.call(command))
+          .as("%s", command)
+          .isEqualTo(theirs.call(command));
     }
 
     @Override

@@ -54,7 +54,7 @@ class StockClientsTest {
   @BeforeEach
   void flush() throws Exception {
     try (var client = new RawClient(cluster.port(0))) {
-      assertThat(client.call("FLUSHALL")).isEqualTo("+OK\r\n");
+      assertThat(client.insist("FLUSHALL")).isEqualTo("+OK\r\n");
     }
   }
 

@@ -10,12 +10,12 @@ import dev.piecewise.runtime.net.Network;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
+import dev.piecewise.store.identity.generation.NodeGeneration;
+import dev.piecewise.store.identity.version.NodeVersion;
+import dev.piecewise.store.identity.version.Release;
+import dev.piecewise.store.identity.version.VersionAdmission;
+import dev.piecewise.store.node.RecordingPlan;
 import dev.piecewise.store.replication.Raft;
-import dev.piecewise.store.server.generation.NodeGeneration;
-import dev.piecewise.store.server.node.RecordingPlan;
-import dev.piecewise.store.server.version.NodeVersion;
-import dev.piecewise.store.server.version.Release;
-import dev.piecewise.store.server.version.VersionAdmission;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +47,7 @@ class AbsurdPeerTest implements Network.Listener {
       }
       stranger.admitBy(
           new VersionAdmission(
-              new NodeVersion(Release.THIS, folder.data(0), true),
+              new NodeVersion(Release.THIS, folder.data(0)),
               new NodeGeneration(folder.data(66), true, 66, Map.of())));
       stranger.meet(0, config.node(0).peer().resolve());
       FrameBatcher frameBatcher = stranger.newOutbox();

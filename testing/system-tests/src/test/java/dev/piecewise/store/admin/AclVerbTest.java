@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.acl.AclReport;
-import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.frontend.acl.AclReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

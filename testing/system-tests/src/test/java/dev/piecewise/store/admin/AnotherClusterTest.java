@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
-import dev.piecewise.store.server.node.ChangeReport;
+import dev.piecewise.store.node.ChangeReport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

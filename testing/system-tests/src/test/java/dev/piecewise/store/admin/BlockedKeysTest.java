@@ -57,7 +57,7 @@ class BlockedKeysTest {
       Scenes.set(cluster, 4, "{b}0", "2");
 
       try (var client = cluster.connect(4)) {
-        assertThat(client.call(transfer(0))).matches(Reply::refuses);
+        assertThat(client.call(transfer(0)).toString()).contains("INDOUBT");
       }
 
       Scenes.assertHolds(cluster, 0, "{b}0", "2");

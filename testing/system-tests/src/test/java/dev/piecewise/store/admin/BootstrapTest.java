@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.store.admin.Status.Life;
-import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** A founding has an id and a retention time, and no node serves with those of another. */
 class BootstrapTest {
   private static final List<Integer> ALL = List.of(0, 1, 2);
-  private static final String FOREIGN = "is from another founding of this cluster";
+  private static final String FOREIGN = "its witnesses belong to another cluster";
+
+  private static final String TAKEN = "witnesses belong to a cluster that was founded without it";
 
   @TempDir Path dir;
 
@@ -49,7 +50,7 @@ class BootstrapTest {
       Files.move(nodes.data(0), trial);
       Folders.erase(nodes.data(1));
       Folders.erase(nodes.data(2));
-      Folders.erase(nodes.witness());
+      emptyTheWitness(nodes);
 
       // One machine is overlooked when the cluster is founded again.
       Files.move(trial, nodes.data(0));
@@ -58,8 +59,10 @@ class BootstrapTest {
         nodes.found(node);
         nodes.start(node);
       }
-      nodes.awaitRefusal(0, FOREIGN);
       nodes.awaitLog(1, "a new cluster needs all its founders");
+      nodes.awaitLog(0, "is empty");
+      Scenes.assertNeverAnswers(nodes.connect(0), "key");
+      nodes.kill(0);
       Files.move(nodes.data(0), trial);
       nodes.found(0);
       nodes.start(0);
@@ -77,20 +80,7 @@ class BootstrapTest {
       assertThat(nodes.status().nodes().getFirst().state()).isEqualTo(Life.DOWN);
       assertThat(nodes.call(1, "GET", "key")).isEqualTo(new Reply.Bulk("real"));
 
-      // An empty folder cannot choose between one node of each founding.
-      nodes.kill(1);
-      Path own = Files.move(nodes.data(1), dir.resolve("own"));
-      nodes.start(0);
-      nodes.start(1);
-      nodes.awaitLog(1, "cannot tell which cluster to copy");
-      nodes.awaitLog(0, "nodes [2] have folders of another founding");
-      assertThat(nodes.status().nodes().getFirst().state()).isNotEqualTo(Life.UP);
-
-      nodes.kill(1);
-      Folders.erase(nodes.data(1));
-      Files.move(own, nodes.data(1));
-      nodes.start(1);
-      nodes.awaitRefusal(0, FOREIGN);
+      // An empty folder takes the witnesses' founding.
       Folders.erase(nodes.data(0));
       nodes.start(0);
       nodes.awaitAllUp();
@@ -110,7 +100,7 @@ class BootstrapTest {
       Path trial = Files.move(nodes.data(0), dir.resolve("trial"));
       Folders.erase(nodes.data(1));
       Folders.erase(nodes.data(2));
-      Folders.erase(nodes.witness());
+      emptyTheWitness(nodes);
       foundAndStart(nodes);
       nodes.killAll();
 
@@ -118,17 +108,6 @@ class BootstrapTest {
       Files.move(trial, nodes.data(0));
       nodes.replaceMachines();
       nodes.start(0);
-      nodes.awaitLog(0, "which this machine does not remember");
-      vouchForTheFounding(nodes, 0);
-      try (var client = new Client(members.getFirst().client().resolve(), TestCluster.PATIENCE)) {
-        for (var end = Instant.now().plusSeconds(8); Instant.now().isBefore(end); ) {
-          assertThat(client.call("GET", "key")).matches(Reply::asksAgain);
-        }
-      }
-      assertThat(nodes.status().witness().reason()).contains("the witness of another cluster");
-
-      nodes.start(1);
-      nodes.start(2);
       nodes.awaitRefusal(0, FOREIGN);
     }
   }
@@ -137,58 +116,59 @@ class BootstrapTest {
   @Test
   void aFolderOfAnEarlierFoundingDoesNotServeByItsOwnWitness() throws Exception {
     int port = Ports.freeFor(ALL.size());
-    var members = ALL.stream().map(id -> Ports.member(id, port, id > 0)).toList();
-    try (var nodes = new SeparateNodes(dir, new ClusterConfig("books", 1, members, null))) {
+    var config =
+        new ClusterConfig(
+            "books", 1, ALL.stream().map(id -> Ports.member(id, port, id > 0)).toList(), null);
+    try (var nodes = new SeparateNodes(dir, config);
+        var another = anotherWitness()) {
       foundAndStart(nodes);
       nodes.call(0, "SET", "key", "first");
       nodes.killAll();
       Path first = Files.move(nodes.data(0), dir.resolve("first"));
       Folders.erase(nodes.data(1));
       Folders.erase(nodes.data(2));
-      nodes.foundWith(Files.createDirectory(dir.resolve("another")), 0).succeeds();
+      nodes.describe(config.withWitnesses(another.startOnce().addresses()));
+      nodes.found(0);
       nodes.restartAll();
       nodes.call(0, "SET", "key", "second");
       nodes.killAll();
       Path second = Files.move(nodes.data(0), dir.resolve("second"));
 
-      // Alone, it is refused by what its machine remembers.
       Files.move(first, nodes.data(0));
       nodes.start(0);
-      nodes.awaitRefusal(0, "than the one that this node last belonged to");
+      assertNeverShows(nodes, "first");
 
-      // On another machine it waits. One peer of the second founding holds it back, and two refuse
-      // it.
-      nodes.replaceMachines();
-      nodes.start(0);
-      nodes.awaitLog(0, "which this machine does not remember");
-      nodes.kill(0);
-      assertThat(nodes.log(0)).doesNotContain("serves clients");
-      nodes.start(1);
-      nodes.awaitLog(1, "which this machine does not remember");
-      nodes.start(0);
-      nodes.awaitLog(0, "nodes [1] have folders of another founding");
-      nodes.start(2);
       nodes.awaitRefusal(0, FOREIGN);
-      assertThat(nodes.log(0)).doesNotContain("serves clients");
 
-      // With no peer, a new machine cannot tell the right folder either, until it is told.
-      nodes.killAll();
       Folders.erase(nodes.data(0));
       Files.move(second, nodes.data(0));
+      nodes.replaceMachines();
       nodes.start(0);
-      nodes.awaitLog(0, "which this machine does not remember");
-      vouchForTheFounding(nodes, 0);
+      nodes.awaitLog(0, "serves clients");
       assertThat(nodes.call(0, "GET", "key")).isEqualTo(new Reply.Bulk("second"));
     }
   }
 
-  /** Runs the command that the node's log gives. */
-  private static void vouchForTheFounding(SeparateNodes nodes, int node) throws Exception {
-    String command = nodes.log(node).replaceFirst("(?s).*`(echo [^`]*)`.*", "$1");
-    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
-    nodes.kill(node);
-    nodes.start(node);
-    nodes.awaitLog(node, "serves clients");
+  private static void assertNeverShows(SeparateNodes nodes, String value)
+      throws InterruptedException {
+    for (Instant end = Instant.now().plusSeconds(8); Instant.now().isBefore(end); ) {
+      try (var client = nodes.connect(0)) {
+        assertThat(client.call("GET", "key")).isNotEqualTo(new Reply.Bulk(value));
+      } catch (IOException _) {
+        // The node does not listen yet, or has exited.
+        Thread.sleep(10);
+      }
+    }
+  }
+
+  private SeparateWitnesses anotherWitness() {
+    return new SeparateWitnesses(dir.resolve("another"), SeparateWitnesses.freeAddresses(1));
+  }
+
+  private static void emptyTheWitness(SeparateNodes nodes) throws IOException {
+    nodes.witnesses().kill(0);
+    Folders.erase(nodes.witnesses().data(0));
+    nodes.witnesses().start(0);
   }
 
   /** B235. */
@@ -200,7 +180,7 @@ class BootstrapTest {
       foundAndStart(nodes);
       nodes.kill(0);
       Folders.erase(nodes.data(0));
-      nodes.foundWith("none", 0).succeeds();
+      nodes.found(0);
       nodes.start(0);
       nodes.awaitRefusal(0, "belong to a cluster that was founded without it");
       assertThat(nodes.log(0)).doesNotContain("serves clients");
@@ -210,7 +190,7 @@ class BootstrapTest {
       Folders.erase(nodes.data(0));
       var joined = Ports.member(1, port, false).asJoined();
       nodes.describe(new ClusterConfig("books", 1, List.of(members.getFirst(), joined), null));
-      nodes.foundWith("none", 0).isRefused("have joined");
+      nodes.tryToFound(0).isRefused("have joined");
     }
   }
 
@@ -220,7 +200,7 @@ class BootstrapTest {
     int port = Ports.freeFor(2);
     var members = List.of(Ports.member(0, port, false), Ports.member(1, port, false).asRemoved());
     try (var nodes = new SeparateNodes(dir, new ClusterConfig("books", 1, members, null))) {
-      nodes.foundWith("none", 0).isRefused("delete the removed entries");
+      nodes.tryToFound(0).isRefused("delete the removed entries");
 
       nodes.describe(new ClusterConfig("books", 1, members.subList(0, 1), null));
       Files.createDirectories(nodes.data(0).resolve("log/lost+found"));
@@ -239,7 +219,8 @@ class BootstrapTest {
     var grown =
         founder.withNodes(
             List.of(members.get(0), members.get(1).asJoined(), members.get(2).asJoined()));
-    try (var nodes = new SeparateNodes(dir, founder)) {
+    try (var nodes = new SeparateNodes(dir, founder);
+        var another = anotherWitness()) {
       nodes.found(0);
       nodes.start(0);
       nodes.awaitAllUp();
@@ -256,11 +237,14 @@ class BootstrapTest {
       nodes.killAll();
       Folders.erase(nodes.data(0));
       nodes.describe(founder);
-      nodes.foundWith(nodes.witness(), 0).isRefused("is already the witness of a cluster");
-      assertThat(nodes.data(0)).doesNotExist();
+      nodes.found(0);
+      nodes.start(0);
+      nodes.awaitRefusal(0, TAKEN);
+      Folders.erase(nodes.data(0));
 
       // With a witness of its own it is another cluster, which the members must outlive.
-      nodes.foundWith(dir.resolve("another"), 0).succeeds();
+      nodes.describe(founder.withWitnesses(another.startOnce().addresses()));
+      nodes.found(0);
       nodes.start(0);
       nodes.awaitLog(0, "serves clients");
       nodes.describe(grown);
@@ -290,7 +274,7 @@ class BootstrapTest {
       Folders.erase(nodes.data(0));
       Files.move(late, nodes.data(0));
       nodes.start(0);
-      nodes.awaitRefusal(0, "is already the witness of a cluster");
+      nodes.awaitRefusal(0, TAKEN);
     }
   }
 

@@ -2,7 +2,7 @@ package dev.piecewise.store.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.node.ClusterConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -75,6 +75,7 @@ class CertificateLifeTest {
                 "--cluster=c",
                 "--shards=1",
                 "--id=0",
+                "--witnesses=127.0.72.1:" + port,
                 "--member=127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 1),
                 "--member=127.0.0.1:%d,127.0.0.1:%d".formatted(port + 2, port + 3),
                 "--data=" + dir.resolve("data"),

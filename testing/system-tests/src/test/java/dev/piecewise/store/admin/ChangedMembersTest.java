@@ -3,16 +3,14 @@ package dev.piecewise.store.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.contracts.placement.Witness;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.witness.WitnessLocation;
+import dev.piecewise.store.node.ClusterConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Whom a start asks about its founding, where nodes have joined or left since its description. */
+/** How a start learns its founding, where nodes have joined or left since its description. */
 class ChangedMembersTest {
   private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
   private static final int JOINER = 3;
@@ -31,25 +29,29 @@ class ChangedMembersTest {
 
   @TempDir Path dir;
 
-  /** The rest of B207. For all that this machine knows, the cluster has been founded again. */
+  /** B507. Its description is as old as its joining, and no other node runs. */
   @Test
-  void aNodeThatJoinedWaitsOnANewMachineForMostMembers() throws Exception {
+  void aNodeThatJoinedGetsItsLeaseOnANewMachineFromTheWitnessAlone() throws Exception {
     try (var nodes = new SeparateNodes(dir, founded)) {
       replaceTheLastFounder(nodes);
       nodes.killAll();
       nodes.replaceMachines();
 
       nodes.join(JOINER, 0);
-      nodes.awaitLog(JOINER, "which this machine does not remember");
-      assertThat(nodes.log(JOINER)).doesNotContain("serves clients");
-      nodes.start(0);
       nodes.awaitLog(JOINER, "serves clients");
+
+      nodes.await(
+          "it has its lease",
+          () -> {
+            var report = ClusterSnapshot.of(founded.withNodes(members)).reports().get(JOINER);
+            return report != null && report.disk().hasLease();
+          });
     }
   }
 
   /** B344. Of the nodes that it describes, none runs. */
   @Test
-  void aFounderOnANewMachineAsksTheMembersThatTheWitnessLists() throws Exception {
+  void aFounderOnANewMachineWaitsForNoDescribedNode() throws Exception {
     try (var nodes = new SeparateNodes(dir, founded)) {
       replaceTheLastFounder(nodes);
       List.of(0, 1).forEach(nodes::kill);
@@ -89,9 +91,5 @@ class ChangedMembersTest {
     nodes.run(0, "remove", 2).succeeds();
     nodes.kill(2);
     nodes.awaitAllUp();
-    // A node notes this once a second, and the steps above can take less.
-    nodes.await(
-        "the joiner has noted where the witness is",
-        () -> !WitnessLocation.storedIn(nodes.data(JOINER)).equals(Witness.NONE));
   }
 }

@@ -3,17 +3,17 @@ package dev.piecewise.store.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.contracts.placement.DiskVerdict;
-import dev.piecewise.store.placement.RestartRules;
-import dev.piecewise.store.server.generation.GenerationState;
-import dev.piecewise.store.server.generation.PeerAddresses;
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.DiskReport;
-import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.NodeReport;
-import dev.piecewise.store.server.node.NodeReport.Replica.State;
-import dev.piecewise.store.server.node.TopologyReport;
+import dev.piecewise.store.identity.generation.GenerationState;
+import dev.piecewise.store.identity.generation.PeerAddresses;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.DiskReport;
+import dev.piecewise.store.node.DiskReport.WitnessContact;
+import dev.piecewise.store.node.NodeReport;
+import dev.piecewise.store.node.NodeReport.Replica.State;
+import dev.piecewise.store.node.TopologyReport;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -30,9 +30,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterSnapshotTest {
   private static final DiskReport STRANDED =
-      new DiskReport(DiskVerdict.WAITING, 1, "/w", "/w does not exist", List.of());
+      new DiskReport(
+          DiskVerdict.UNVOUCHED, 1, true, null, List.of(new WitnessContact("w:1", true)));
 
-  /** It reports on a cluster that has changed, and then has no chart or only the founding one. */
+  /**
+   * It reports on a cluster that has changed, and then has no topology or only the founding one.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aNodeThatFailsInMidSurveyVouchesForNoOlderMap(boolean comesBackEmpty) throws IOException {
@@ -79,8 +82,8 @@ class ClusterSnapshotTest {
               null,
               Map.of(),
               null);
-      Object chart = comesBackEmpty ? TopologyReport.founding(config) : "no chart";
-      Thread.startVirtualThread(() -> answer(node, report, chart));
+      Object topology = comesBackEmpty ? TopologyReport.founding(config) : "no topology";
+      Thread.startVirtualThread(() -> answer(node, report, topology));
 
       assertThat(ClusterSnapshot.of(config).status().shards())
           .extracting(Status.Shard::state)
@@ -129,7 +132,7 @@ class ClusterSnapshotTest {
 
   @Test
   void oldDisksAreNamedWithTheirCure() {
-    var old = new DiskReport(DiskVerdict.OLD, 1, "/w", null, List.of());
+    var old = new DiskReport(DiskVerdict.OLD, 1, true, null, List.of());
     Status status =
         survey(
                 List.of(),
@@ -152,8 +155,9 @@ class ClusterSnapshotTest {
     Status status = cluster.status();
 
     assertThat(status.ownerOf(0).diagnosis().cure()).contains("`resume`").doesNotContain("recover");
-    assertThat(status.witness().state()).isEqualTo(WitnessStatus.State.OUT_OF_REACH);
-    assertThat(status.witness().reason()).startsWith("For nodes 0, 1 and 2, /w does not exist.");
+    assertThat(status.witnesses())
+        .map(WitnessStatus::state)
+        .containsExactly(WitnessStatus.State.UP);
     assertThat(Resumption.objectionIn(cluster)).isEmpty();
     assertThat(Resumption.of(cluster))
         .isEqualTo(new Resumption(List.of(0, 1, 2), List.of(3), List.of()));
@@ -162,27 +166,38 @@ class ClusterSnapshotTest {
   /** B472. */
   @Test
   void aWitnessWhoseRecordIsStaleIsNotToBeBroughtBack() {
-    var stale = new DiskReport(DiskVerdict.WAITING, 1, "/w", RestartRules.STALE_RECORD, List.of());
+    assertThat(allRestarted(STRANDED, STRANDED, STRANDED).status().ownerOf(0).diagnosis().cure())
+        .contains("record had stopped", "`resume`")
+        .doesNotContain("within reach");
+  }
 
-    assertThat(allRestarted(stale, stale, stale).status().ownerOf(0).diagnosis().cure())
-        .contains("its record had stopped", "`resume`")
-        .doesNotContain("witness back");
-    assertThat(allRestarted(stale, STRANDED, STRANDED).status().ownerOf(0).diagnosis().cure())
-        .contains("bring the witness back");
+  @Test
+  void aWitnessThatNoNodeHearsIsDownAndResumeIsNoCure() {
+    var cutOff =
+        new DiskReport(
+            DiskVerdict.WAITING, 1, false, null, List.of(new WitnessContact("w:1", false)));
+    Status status = allRestarted(cutOff, cutOff, cutOff).status();
+
+    assertThat(status.witnessProblem().reason()).startsWith("w:1 is down.");
+    assertThat(status.ownerOf(0).diagnosis().cure())
+        .contains("within reach")
+        .doesNotContain("resume");
+    assertThat(allRestarted(STRANDED, cutOff, STRANDED).status().witnessProblem().reason())
+        .isEqualTo("w:1 is not heard by node 1.");
   }
 
   @Test
   void noNodeIsResumedWhileOneMayYetReadTheWitness() {
-    var reading = new DiskReport(DiskVerdict.WAITING, 1, "/w", null, List.of());
+    var reading = new DiskReport(DiskVerdict.WAITING, 1, false, null, List.of());
 
     assertThat(Resumption.objectionIn(allRestarted(STRANDED, reading, STRANDED)).orElseThrow())
-        .contains("may yet answer node 1");
+        .contains("have yet to answer node 1");
   }
 
   @Test
   void noNodeIsResumedWhileAnotherHasALaterTopology() {
     ClusterSnapshot cluster =
-        survey(List.of(), report(0, STRANDED), report(3, 5, DiskReport.UNWITNESSED));
+        survey(List.of(), report(0, STRANDED), report(3, 5, DiskReport.SERVING));
 
     assertThat(Resumption.objectionIn(cluster).orElseThrow())
         .startsWith("the topology of node 3 is later than that of node 0");
@@ -204,7 +219,7 @@ class ClusterSnapshotTest {
             .toArray(NodeReport[]::new);
 
     ClusterSnapshot clusterSnapshot =
-        survey(List.of(), List.of(new TopologyReport.Guest(0, 3)), restarted);
+        survey(List.of(), List.of(new TopologyReport.Joiner(0, 3)), restarted);
 
     assertThat(clusterSnapshot.status().ownerOf(0).diagnosis().cure()).startsWith("Start node 3,");
   }
@@ -214,7 +229,7 @@ class ClusterSnapshotTest {
     ClusterSnapshot clusterSnapshot =
         survey(
             List.of(),
-            List.of(new TopologyReport.Guest(0, 3)),
+            List.of(new TopologyReport.Joiner(0, 3)),
             report(0, replica(0, false, State.CAUGHT_UP)),
             report(1, replica(0, false, State.CAUGHT_UP)),
             report(2, replica(0, false, State.RESTARTED)));
@@ -230,7 +245,7 @@ class ClusterSnapshotTest {
 
   private static ClusterSnapshot survey(
       List<TopologyReport.Child> children,
-      List<TopologyReport.Guest> guests,
+      List<TopologyReport.Joiner> joiners,
       NodeReport... reports) {
     var config =
         new ClusterConfig(
@@ -239,7 +254,14 @@ class ClusterSnapshotTest {
         new TopologyReport.Shard(0, 0, 16383, List.of(0, 1, 2), !children.isEmpty(), false, 0);
     var topologyReport =
         new TopologyReport(
-            0, config, config.ids(), List.of(), List.of(0, 1, 2), List.of(shard), children, guests);
+            0,
+            config,
+            config.ids(),
+            List.of(),
+            List.of(0, 1, 2),
+            List.of(shard),
+            children,
+            joiners);
     return new ClusterSnapshot(
         config,
         topologyReport,
@@ -254,7 +276,7 @@ class ClusterSnapshotTest {
   }
 
   private static NodeReport report(int id, NodeReport.Replica... replicas) {
-    return report(id, DiskReport.UNWITNESSED, replicas);
+    return report(id, DiskReport.SERVING, replicas);
   }
 
   private static NodeReport report(int id, DiskReport disk, NodeReport.Replica... replicas) {

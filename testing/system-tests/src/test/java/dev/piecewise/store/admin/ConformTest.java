@@ -9,9 +9,9 @@ import dev.piecewise.cli.Verb;
 import dev.piecewise.cli.bugs.Bugs;
 import dev.piecewise.cli.conform.ConformReport;
 import dev.piecewise.cli.conform.ConformReport.Model;
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.InetAddress;
@@ -45,12 +45,7 @@ class ConformTest {
       cluster.run("up", "--record", "all").succeeds();
       try (var load = new Background(cluster)) {
         load.awaitCommits();
-        int leader =
-            cluster
-                .await("shard 0 has a leader", it -> it.shards().getFirst().leader() != null)
-                .shards()
-                .getFirst()
-                .leader();
+        int leader = cluster.awaitLeader(0);
         cluster.kill(leader);
         load.awaitCommits();
         cluster.start(leader);

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.generation.GenerationState;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.ClusterConfig.Member;
+import dev.piecewise.store.identity.generation.GenerationState;
+import dev.piecewise.store.identity.quorum.LeaseTimes;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.ClusterConfig.Member;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -64,8 +65,20 @@ class CopiedClusterTest {
       Verb.run(recover, "--lost", 2).isRefused("most nodes are at new addresses");
       live.start(1);
       live.awaitAllUp();
-      Verb.run(recover, "--lost", 2, "--witness", live.witness()).isRefused("running elsewhere");
-      Verb.run(recover, "--lost", 2, "--witness", drill.witness()).succeeds();
+      Verb.run(recover, "--lost", 2, "--witness", live.witnesses().list())
+          .isRefused("needs empty witnesses");
+      // B682.
+      Verb reset =
+          Verb.run(
+              "witness",
+              "reset",
+              live.witnesses().list(),
+              "--old-are-off",
+              "--connect",
+              moved.node(0).client());
+      assertThat(reset.exitCode()).isEqualTo(Exit.FAILED);
+      assertThat(reset.err()).contains("may be a copy of their cluster");
+      Verb.run(recover, "--lost", 2, "--witness", drill.witnesses().list()).succeeds();
 
       assertThat(drill.call(0, "GETSET", "a", "drill")).isEqualTo(new Reply.Bulk("backed up"));
       drill.killAll();
@@ -104,8 +117,15 @@ class CopiedClusterTest {
       }
       drill.await("the copy answers", () -> ClusterSnapshot.of(moved).reports().size() == 3);
 
-      Verb.run("recover", "--connect", moved.node(0).client(), "--accept-data-loss")
+      Object[] onDrill = {"--connect", moved.node(0).client()};
+      Verb.run("recover", onDrill, "--accept-data-loss")
           .isRefused("most nodes are at new addresses");
+
+      // B682. By then the witness hears no original.
+      Thread.sleep(LeaseTimes.SILENCE);
+      Verb reset = Verb.run("witness", "reset", live.witnesses().list(), "--old-are-off", onDrill);
+      assertThat(reset.exitCode()).isEqualTo(Exit.FAILED);
+      assertThat(reset.err()).contains("may be a copy of their cluster");
     }
   }
 
@@ -129,7 +149,7 @@ class CopiedClusterTest {
               "drain 0",
               "remove 0",
               "add 1",
-              "witness none",
+              "witness reset witness-0 --old-are-off",
               "resume",
               "recover --accept-data-loss",
               "bench --accounts 10 --time 1s")) {

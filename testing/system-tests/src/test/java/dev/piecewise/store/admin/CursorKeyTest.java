@@ -6,33 +6,23 @@ import dev.piecewise.cli.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** B255. */
 @Timeout(120)
 class CursorKeyTest {
   @TempDir Path dir;
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aCursorStaysTheSameWhenTheSecretIsReplaced(boolean isUpgraded) throws Exception {
+  @Test
+  void aCursorStaysTheSameWhenTheSecretIsReplaced() throws Exception {
     try (var cluster = TestCluster.start(dir.resolve("c"), 3, 1, "--secure")) {
-      if (isUpgraded) {
-        RevocationTest.goBackToVersionOne(cluster);
-      }
+
       var logins = new Logins(cluster);
       logins.acl("SETUSER cards on >pw ~cards:* +@all").succeeds();
       say(logins, "MSET cards:a x cards:b x cards:c x cards:d x");
-      if (isUpgraded) {
-        String ofVersionOne = say(logins, "SCAN 0 COUNT 1");
-        cluster.run("upgrade").succeeds();
-        while (say(logins, "SCAN 0 COUNT 1").equals(ofVersionOne)) {
-          Thread.sleep(50);
-        }
-      }
+
       String page = say(logins, "SCAN 0 COUNT 1");
       assertThat(cluster.run("acl", "users").out().lines()).containsExactly("cards", "default");
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
 import dev.piecewise.store.admin.Status.Health;
 import dev.piecewise.store.admin.Status.Life;
 import dev.piecewise.store.client.Reply;
@@ -81,7 +82,7 @@ class DamageTest {
       }
       try (var client = cluster.connect(1)) {
         for (int megabyte = 0; megabyte < 20; megabyte++) {
-          client.call("SET", "large", "x".repeat(1 << 20));
+          PlacementTest.insist(client, "SET", "large", "x".repeat(1 << 20));
         }
       }
       cluster.await("it waits", _ -> logOf(0).contains("until the disk is well"));
@@ -227,9 +228,10 @@ class DamageTest {
   @Test
   void recoverTakesTheTopologyFromTheDirectoryIfNoNodeHasOne() throws Exception {
     try (var cluster = TestCluster.start(dir, 4, 1, "--no-balance")) {
-      cluster.run("witness", "none").succeeds();
       reshardAndKill(cluster);
+      Folders.erase(cluster.witnessData(0));
       damageEveryTopology(cluster);
+      Verb.run("witness", "reset", "witness-0", "--old-are-off", "--dir", dir).succeeds();
 
       cluster.await(
           "status names the cure",

@@ -11,7 +11,7 @@ import static dev.piecewise.store.admin.ReplicaCondition.RESTARTED;
 import static dev.piecewise.store.admin.ReplicaCondition.WELL;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.store.server.node.NodeReport.Replica;
+import dev.piecewise.store.node.NodeReport.Replica;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -28,7 +28,9 @@ class DiagnosisTest {
                 + " current.");
     assertThat(diagnosis.cure())
         .isEqualTo(
-            "Start node 1, or if it is lost for good, run `recover --lost 1 --accept-data-loss`.");
+            "Start node 1, or if it is lost for good, run `recover --lost 1 --accept-data-loss`."
+                + " But first, if no disk has gone back to a snapshot, run `resume`, which loses"
+                + " nothing.");
   }
 
   @Test

@@ -9,8 +9,8 @@ import dev.piecewise.runtime.net.tls.Tls;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Dialler;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.version.Release;
+import dev.piecewise.store.identity.version.Release;
+import dev.piecewise.store.node.Address;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -33,6 +33,9 @@ import org.junit.jupiter.api.io.TempDir;
 class DistTest {
   private static final List<Integer> NODES = List.of(0, 1, 2);
 
+  /** Where the numbers of their processes begin. */
+  private static final int WITNESSES = 100;
+
   private static final String SECURE =
       " --secure --tls-cert-file node.crt --tls-key-file node.key --tls-ca-cert-file ca.crt";
   private static final String USER = "SETUSER cards on >pw ~cards:* +@read +@write\n";
@@ -50,11 +53,15 @@ class DistTest {
       assertThat(installed.run("--version").succeeds().out()).contains(Release.NAME);
       assertListsEveryLibrary(installed.home());
       assertThat(installed.home().resolve("docs/operating.md")).isNotEmptyFile();
+      everyLinkLeadsSomewhere(installed.home());
       assertThat(installed.home().resolve("systemd/piecewise.service")).isNotEmptyFile();
+      assertWritesOnlyToItsStateDirectory(
+          installed.home().resolve("systemd/piecewise-witness.service"));
 
       prepare(installed);
       installed.write("hosts", hostsOf(2));
-      found(installed, "--witness witness");
+      startWitnesses(installed, "first");
+      found(installed, "");
       installed.start(
           0,
           flagsOf(0) + " --listen 127.0.0.1:%d,node0.test:%d".formatted(port + 1, port + 500),
@@ -85,7 +92,8 @@ class DistTest {
     try (var installed = new Installation()) {
       prepare(installed);
       installed.write("hosts", hostsOf(6));
-      found(installed, "--witness witness");
+      startWitnesses(installed, "first");
+      found(installed, "");
       startAll(installed);
       installed.run("acl" + via(0), USER).succeeds();
       assertTransferredOnce(0);
@@ -115,11 +123,22 @@ class DistTest {
         Folders.erase(installed.volume().resolve("node-" + node + "/data"));
       }
       installed.write("books.json", description().replace("books", "books-2"));
-      found(installed, "--witness witness-2 --restore monday");
+      NODES.forEach(witness -> installed.kill(WITNESSES + witness));
+      startWitnesses(installed, "second");
+      found(installed, "--restore monday");
       startAll(installed);
       installed.run("acl" + via(0), users).succeeds();
       assertTransferredOnce(2);
     }
+  }
+
+  /** B518. The unit makes every other folder read-only. */
+  private static void assertWritesOnlyToItsStateDirectory(Path unit) {
+    assertThat(unit)
+        .content()
+        .contains(
+            "witness run --data /var/lib/piecewise-witness ",
+            "\nStateDirectory=piecewise-witness\n");
   }
 
   private void prepare(Installation installed) throws IOException {
@@ -129,6 +148,18 @@ class DistTest {
     }
     installed.write("secret", "what only this test knows");
     installed.write("books.json", "\uFEFF" + description().replace("\n", "\r\n"));
+  }
+
+  private void startWitnesses(Installation installed, String name) throws Exception {
+    for (int witness : NODES) {
+      String flags =
+          "--data %s-witness-%d --listen 127.0.72.%d:%d"
+              .formatted(name, witness, witness + 1, port);
+      installed.startWitness(WITNESSES + witness, flags + SECURE.replace(" --secure", ""));
+    }
+    for (int witness : NODES) {
+      installed.awaitLog(WITNESSES + witness, "is empty");
+    }
   }
 
   private static void found(Installation installed, String flags) throws Exception {
@@ -238,7 +269,10 @@ class DistTest {
                     .formatted(node, port, port + 500))
         .collect(
             Collectors.joining(
-                ",\n", "{\"name\": \"books\", \"shards\": 3, \"nodes\": [\n", "]}\n"));
+                ",\n",
+                "{\"name\": \"books\", \"shards\": 3, \"nodes\": [\n",
+                "],\n\"witnesses\": [\"127.0.72.1:%1$d\", \"127.0.72.2:%1$d\", \"127.0.72.3:%1$d\"]}\n"
+                    .formatted(port)));
   }
 
   private static void assertListsEveryLibrary(Path home) throws IOException {
@@ -264,5 +298,18 @@ class DistTest {
       }
     }
     throw new AssertionError("the node's socket has no keepalive timer");
+  }
+
+  /** B522. */
+  private static void everyLinkLeadsSomewhere(Path home) throws IOException {
+    var link = Pattern.compile("]\\(([^)#:]+)(?:#[^)]*)?\\)");
+    try (Stream<Path> files = Files.walk(home)) {
+      for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
+        link.matcher(Files.readString(page))
+            .results()
+            .forEach(it -> assertThat(page.resolveSibling(it.group(1))).as("in %s", page).exists());
+      }
+    }
+    assertThat(home.resolve("docs/operating.md")).content().contains("](running.md");
   }
 }

@@ -3,10 +3,12 @@ package dev.piecewise.store.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
 import dev.piecewise.store.admin.Status.Health;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -66,7 +69,7 @@ class DuplicateIdTest {
 
       cluster.resume(1);
       cluster.awaitHealthy();
-      assertThat(cluster.marks("fenced replica answered", 1, 2)).isPositive();
+      cluster.awaitMark("old disk found", 0);
       cluster.kill(1);
       load.awaitCommits();
       assertThat(call(cluster, 0, "GET", "k")).isEqualTo(new Reply.Bulk("new"));
@@ -100,8 +103,6 @@ class DuplicateIdTest {
 
         cluster.kill(0);
         cluster.resume(1);
-        // After its pause, only the witness can tell the replacement that it has no clone itself.
-        Files.createSymbolicLink(replaced.folder().witness(), cluster.witness());
         TestCluster.signal("CONT", replacement);
         await(replaced, Status::allHealthy);
         try (var client = cluster.connect(2)) {
@@ -113,9 +114,58 @@ class DuplicateIdTest {
     }
   }
 
+  /** B683. The originals have never restarted, and so still take their disks for the latest. */
+  @Test
+  void newWitnessesDoNotVouchForReplacedProcesses() throws Exception {
+    try (var cluster = TestCluster.start(dir, NODES, 1)) {
+      set(cluster, "old");
+      String[] payment = {"TXN", "payment", "ADD", "bob", "30"};
+      ClusterConfig config = LocalCluster.in(new ClusterFolder(dir)).config();
+      var members = new ArrayList<>(config.nodes());
+      var elsewhere = new ClusterFolder(otherMachine);
+      try {
+        for (int node : List.of(0, 1)) {
+          cluster.pause(node);
+          members.set(node, Ports.member(NODES + node, cluster.port(0), false));
+          Folders.writeConfig(elsewhere.configFile(), config.withNodes(members));
+          LocalCluster.in(elsewhere).start(node);
+          await(LocalCluster.in(elsewhere), Status::allHealthy);
+        }
+        try (var client = cluster.connect(2)) {
+          assertThat(PlacementTest.insist(client, payment))
+              .isEqualTo(new Reply.Status("COMMITTED"));
+        }
+      } finally {
+        LocalCluster.in(elsewhere).kill(List.of(0, 1));
+      }
+      cluster.killWitness(0);
+      cluster.kill(2);
+      cluster.resume(0);
+      cluster.resume(1);
+      cluster.await("node 2 is missed", it -> it.nodes().get(2).state() == Status.Life.DOWN);
+
+      Object[] words = {"--lost=2", "--lost-are-off", "--accept-data-loss", "--timeout=150s"};
+      Verb recovery = cluster.run("recover", words, "--witness=witness-1");
+
+      assertThat(recovery.succeeds().out()).contains("its latest writes may be lost");
+      try (var client = cluster.connect(0)) {
+        assertThat(PlacementTest.insist(client, "GET", "bob"))
+            .as("the payment is indeed lost")
+            .isEqualTo(new Reply.Nil());
+      }
+    }
+  }
+
   private static void assertNeitherAnswers(TestCluster cluster) throws IOException {
     for (Instant end = Instant.now().plus(OBSERVATION); Instant.now().isBefore(end); ) {
-      assertThat(call(cluster, 0, "GET", "k")).matches(Reply::asksAgain);
+      try {
+        assertThat(call(cluster, 0, "GET", "k")).matches(Reply::asksAgain);
+      } catch (SocketTimeoutException hang) {
+        throw hang;
+      } catch (IOException _) {
+        // It closes its clients' connections when it learns that it was replaced, and starts again.
+        assertThat(cluster.runs(0)).isTrue();
+      }
       assertThat(call(cluster, 2, "GET", "k")).matches(Reply::asksAgain);
     }
   }

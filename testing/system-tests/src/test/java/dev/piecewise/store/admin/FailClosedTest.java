@@ -29,13 +29,13 @@ class FailClosedTest {
     try (var cluster = TestCluster.start(dir.resolve("c"), 3, 1)) {
       cluster.kill(2);
       new Logins(cluster).acl("SETUSER default off").succeeds();
-      cluster.killAll();
-      Files.move(cluster.witness(), dir.resolve("away"));
+      cluster.killNodes();
+      cluster.pauseWitness(0);
       cluster.start(2);
       try (Client stranger = cluster.connect(2)) {
         assertThat(stranger.call("SLOWLOG", "GET").toString()).contains("REFUSED");
         assertThat(stranger.call("GET", "k").toString()).contains("REFUSED");
-        Files.move(dir.resolve("away"), cluster.witness());
+        cluster.resumeWitness(0);
         cluster.start(0);
         cluster.start(1);
         assertThat(say(stranger, "GET k")).contains("NOAUTH");
@@ -64,7 +64,7 @@ class FailClosedTest {
     assertThat(restore.succeeds().out()).contains("no users");
 
     Object[] found =
-        "node --found --cluster=new --shards=1 --member=127.0.0.1:1,127.0.0.1:2 --witness=none"
+        "node --found --cluster=new --shards=1 --member=127.0.0.1:1,127.0.0.1:2 --witnesses=127.0.0.1:3"
             .split(" ", -1);
     Path data = dir.resolve("data");
     Verb.run(found, "--id=0", "--data", data, "--restore", backup).isRefused("--secure");

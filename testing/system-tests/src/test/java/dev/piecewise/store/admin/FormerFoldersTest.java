@@ -1,24 +1,31 @@
 package dev.piecewise.store.admin;
 
 import static dev.piecewise.store.admin.ReplicaCondition.FORMER_FOLDER;
+import static dev.piecewise.store.admin.ReplicaCondition.OLD_DISK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
 import dev.piecewise.store.admin.Status.Health;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** B467. No mark shows these folders to be old, since the directory never heard of the others. */
+/**
+ * B467. The directory never heard of the latest folders. The witness has their marks, and if it is
+ * lost and an operator vouches for the former ones, the logs still show two of them to be old.
+ */
 class FormerFoldersTest {
   private static final List<Integer> SHARD = List.of(0, 1, 2);
 
   @TempDir Path dir;
 
-  @Test
-  void statusNamesThemAndRecoverSaysThatWritesAreLost() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statusNamesThemAndRecoverSaysThatWritesAreLost(boolean isWitnessLost) throws Exception {
     try (var cluster = TestCluster.start(dir, 6, 1, "--no-balance", "--repair-after=3600")) {
       cluster.run("move", "directory", "--to", "3,4,5").succeeds();
       cluster.run("move", 0, "--to", "0,1,2").succeeds();
@@ -34,22 +41,38 @@ class FormerFoldersTest {
       }
       Scenes.set(cluster, 0, "k", "new");
       SHARD.forEach(cluster::kill);
+      if (isWitnessLost) {
+        cluster.killWitness(0);
+        Folders.erase(cluster.witnessData(0));
+        cluster.startWitness(0);
+      }
       for (int node : SHARD) {
         Files.move(cluster.data(node), dir.resolve("latest-" + node));
         Files.move(dir.resolve("former-" + node), cluster.data(node));
         cluster.start(node);
       }
+      if (isWitnessLost) {
+        Verb.run("witness", "reset", "witness-0", "--old-are-off", "--dir", dir).succeeds();
+      }
 
       // No surviving log has heard of the last node's other folder.
+      List<Integer> named = isWitnessLost ? List.of(0, 1) : SHARD;
+      ReplicaCondition cause = isWitnessLost ? FORMER_FOLDER : OLD_DISK;
       Status status =
           cluster.await(
-              "the folders are named",
+              "the folders are named, and the last node has its lease too",
               it ->
                   it.ownerOf(0).diagnosis() != null
-                      && List.of(0, 1)
-                          .equals(it.ownerOf(0).diagnosis().causes().get(FORMER_FOLDER)));
+                      && named.equals(it.ownerOf(0).diagnosis().causes().get(cause))
+                      && !it.ownerOf(0)
+                          .diagnosis()
+                          .causes()
+                          .containsKey(ReplicaCondition.NO_LEASE));
       assertThat(status.ownerOf(0).diagnosis().cure())
-          .contains("Start nodes 0 and 1 on the latest disk again", "`recover --accept-data-loss`");
+          .contains(
+              "Start nodes %s on the latest disk again"
+                  .formatted(isWitnessLost ? "0 and 1" : "0, 1 and 2"),
+              "`recover --accept-data-loss`");
 
       List.of(4, 5).forEach(cluster::start);
       cluster.await(

@@ -145,7 +145,15 @@ class FormerReplicasTest {
 
       var old = new ClusterFolder(image);
       try {
-        FORMER.forEach(node -> Verb.run("start", "--dir", image, node));
+        // Not by start, which would run the image's witness where the real one listens.
+        for (int node : FORMER) {
+          new NodeProcess(old, node)
+              .spawn(
+                  FORMER.size(),
+                  NodeProcess.heapFor(old, FORMER.size(), 1, 1),
+                  LocalCluster.Tenure.WHILE_THIS_PROCESS_LIVES);
+        }
+
         cluster.await(
             "all three have stopped", _ -> FORMER.stream().allMatch(node -> hasStopped(old, node)));
       } finally {

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster is founded once, on purpose, and a folder serves only the node that it belongs to. */
 class FoundingTest {
+  private static final String WITNESS = "--witnesses=127.0.72.1:7950";
+
   @TempDir Path dir;
 
   private Verb node(String name, int shards, int id, Path data, String... more) {
@@ -53,7 +55,7 @@ class FoundingTest {
         {"name": "abandoned", "shards": 9, "nodes": [{"client": "a:1", "peer": "a:2"},
                                                      {"client": "b:1", "peer": "b:2"}]}
         """);
-    node("abandoned", 9, 0, dir.resolve("node-0"), "--found", "--witness=none").succeeds();
+    node("abandoned", 9, 0, dir.resolve("node-0"), "--found", WITNESS).succeeds();
     Files.writeString(Files.createDirectory(dir.resolve("node-1")).resolve("half-made"), "");
     Verb.run("start", "--dir", dir, 0).isRefused("no cluster in");
 
@@ -65,29 +67,26 @@ class FoundingTest {
   @Test
   void foldersThatMayHaveServedAreNeverFoundedAgain() {
     Path data = dir.resolve("node-0");
-    node("books", 2, 0, data, "--found", "--witness=none").succeeds();
+    node("books", 2, 0, data, "--found", WITNESS).succeeds();
 
-    node("books", 2, 0, data, "--found", "--witness=none").isRefused("not empty");
+    node("books", 2, 0, data, "--found", WITNESS).isRefused("not empty");
     Verb.run("up", "--dir", dir, "--port", Ports.freeFor(3)).isRefused("no cluster.json");
     assertThat(data).isNotEmptyDirectory();
   }
 
   @Test
-  void aFoundingNeedsAWitnessOutsideTheDataFolder() throws Exception {
+  void aFoundingNeedsItsWitnessesNamed() {
     Path data = dir.resolve("node-0");
-    Path file = Files.createFile(dir.resolve("file"));
-    Files.createFile(dir.resolve(WitnessShare.MARKER));
 
-    node("books", 2, 0, data, "--found", "--witness=").isRefused("PIECEWISE_WITNESS");
-    node("books", 2, 0, data, "--found", "--witness=" + data + "/w").isRefused("go back with it");
-    node("books", 2, 0, data, "--found", "--witness=" + file).isRefused("is not a folder");
-    node("books", 2, 0, data, "--witness=none").isRefused("goes with --found");
+    node("books", 2, 0, data, "--found").isRefused("PIECEWISE_WITNESSES");
+    node("books", 2, 0, data, "--found", "--witnesses=a:1,b:1").isRefused("three witnesses");
+
     assertThat(data).doesNotExist();
   }
 
   @Test
   void aFolderIsRefusedToAnotherClusterLayoutOrNode() {
-    node("books", 2, 0, dir, "--found", "--witness=none").succeeds();
+    node("books", 2, 0, dir, "--found", WITNESS).succeeds();
 
     node("music", 2, 0, dir).isRefused("books");
     node("books", 3, 0, dir).isRefused("2-shards");
@@ -103,7 +102,7 @@ class FoundingTest {
 
       cluster.kill(1);
       Folders.erase(cluster.data(1));
-      node("books", 2, 1, cluster.data(1), "--found", "--witness=none").succeeds();
+      node("books", 2, 1, cluster.data(1), "--found", WITNESS).succeeds();
       cluster.run("start", 1).isRefused("books");
     }
   }

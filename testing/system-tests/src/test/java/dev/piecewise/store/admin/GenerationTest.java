@@ -12,20 +12,18 @@ import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.contracts.placement.DiskVerdict;
-import dev.piecewise.store.server.generation.Generation;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.ClusterConfig.Member;
-import dev.piecewise.store.server.node.NodeReport;
-import dev.piecewise.store.server.node.RecordingPlan;
-import dev.piecewise.store.server.witness.WitnessFolder;
-import dev.piecewise.store.server.witness.WitnessForwarding;
+import dev.piecewise.store.identity.generation.Generation;
+import dev.piecewise.store.identity.quorum.GenerationRaise;
+import dev.piecewise.store.identity.quorum.Procedure;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.ClusterConfig.Member;
+import dev.piecewise.store.node.NodeReport;
+import dev.piecewise.store.node.Witnesses;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,7 +69,7 @@ class GenerationTest {
     }
   }
 
-  /** B189. There is no witness, so only the survivor can tell them. */
+  /** B189. The witness gives them no lease, and the survivor tells them why. */
   @Test
   void nodesThatWereGivenUpStopThoughTheirIdsAreReused() throws Exception {
     int port = Ports.freeFor(4);
@@ -82,7 +80,7 @@ class GenerationTest {
             .toList();
     var founded = new ClusterConfig("books", 1, all.subList(0, 1), null);
     try (var nodes = new SeparateNodes(dir, founded)) {
-      nodes.foundWith("none", 0).succeeds();
+      nodes.found(0);
       nodes.start(0);
       nodes.awaitLog(0, "serves clients");
       assertThat(nodes.call(0, "SET", "k", "backup")).isEqualTo(OK);
@@ -170,43 +168,38 @@ class GenerationTest {
     }
   }
 
-  /** The nodes that it gives up read only the present one. */
+  /** The nodes that it gives up renew only with the present ones. */
   @Test
-  void aBackupThatNamesAFormerWitnessBeginsItsGenerationInThePresentOne() throws Exception {
-    try (var cluster = TestCluster.start(dir, 3, 1, STILL)) {
+  void aBackupThatNamesAFormerWitnessBeginsItsGenerationInThePresentOnes() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1, STILL[0], STILL[1], "--witnesses=3")) {
       write(cluster, 0);
       backUp(cluster);
       cluster.run("up").succeeds();
-      Path present = backups.resolve("present");
-      cluster.run("witness", present).succeeds();
-      cluster.await("the former names it", _ -> formerNames(present));
+      cluster.killWitness(0);
+      Folders.erase(cluster.witnessData(0));
+      cluster.startWitness(0);
+      Object refilled = LocalCluster.in(new ClusterFolder(dir)).config().witnesses().getFirst();
+      Verb.run("witness", "replace", refilled, refilled, "--dir", dir).succeeds();
       cluster.killAll();
       putBack(cluster);
 
       recover(cluster);
 
-      assertThat(generations())
-          .containsExactly(witnessIn(present).latestName().generation())
-          .doesNotContain(Generation.FIRST.id());
-      cluster.killAll();
-      cluster.run("up").succeeds();
+      assertThat(generations()).hasSize(1).doesNotContain(Generation.FIRST.id());
+      cluster.killNodes();
+      cluster.pauseWitness(1);
+      THREE.forEach(cluster::start);
       assertAllRead(cluster, 0);
     }
   }
 
-  private boolean formerNames(Path present) {
-    try {
-      return new WitnessForwarding(RecordingPlan.codec())
-          .successorOf("", witnessIn(dir.resolve("witness")))
-          .equals(Optional.of(present.toString()));
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+  /** As a recovery does that dies before it has told any node. */
+  private void raise(TestCluster cluster, long generation) throws InterruptedException {
+    ClusterConfig config = LocalCluster.in(new ClusterFolder(dir)).config();
+    try (var client = Witnesses.client(config.connectivity(), cluster.secret())) {
+      assertThat(client.run(new GenerationRaise(Witnesses.addressesOf(config), generation)))
+          .isInstanceOf(Procedure.Done.class);
     }
-  }
-
-  private WitnessFolder witnessIn(Path folder) {
-    return new WitnessFolder(
-        folder, LocalCluster.in(new ClusterFolder(dir)).config().founding().id());
   }
 
   @Test
@@ -220,8 +213,7 @@ class GenerationTest {
       assertAllRead(cluster, 2);
       cluster.kill(2);
 
-      // The node that has written this has died before it could tell anyone.
-      assertThat(witnessIn(dir.resolve("witness")).beginAfter(0, recorded)).isTrue();
+      raise(cluster, recorded);
 
       cluster.start(2);
       cluster.await("all have entered it", _ -> generations().equals(List.of(recorded)));
@@ -244,8 +236,8 @@ class GenerationTest {
       cluster.await("both are current", _ -> areCurrent(survivors));
       long id = Generation.idAfter(0, 1);
       prepare(cluster, id, survivors);
-      cluster.killAll();
-      assertThat(witnessIn(dir.resolve("witness")).beginAfter(0, id)).isTrue();
+      cluster.killNodes();
+      raise(cluster, id);
       survivors.forEach(cluster::start);
       cluster.await("both are current again", _ -> areCurrent(survivors));
 

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.node.ClusterConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -103,10 +103,11 @@ class GrownClusterTest {
       cluster.killAll();
       backups.putBack(old);
       Files.write(dir.resolve("cluster.json"), description);
-      Scenes.unmount(cluster.witness());
+      cluster.startWitness(0);
+      cluster.pauseWitness(0);
       old.forEach(cluster::start);
       assertNeverAnswers(cluster.connect(0), "k");
-      Scenes.mount(cluster.witness());
+      cluster.resumeWitness(0);
       cluster.await(
           "the disks are old", it -> nodesThat(Status.Node::oldDisk, it).containsAll(old));
       assertNeverAnswers(cluster.connect(0), "k");
@@ -156,10 +157,11 @@ class GrownClusterTest {
   private static void assertWaitWithoutTheWitness(SeparateNodes nodes, ClusterConfig old)
       throws Exception {
     nodes.describe(old);
-    Scenes.unmount(nodes.witness());
+    nodes.witnesses().kill(0);
     nodes.restartAll();
     assertNeverAnswers(nodes.connect(0), "k");
-    assertThat(nodesThat(Status.Node::waiting, nodes.status())).isEqualTo(old.ids());
-    Scenes.mount(nodes.witness());
+    assertThat(nodes.status().ownerOf(0).diagnosis().causes())
+        .containsEntry(ReplicaCondition.NO_LEASE, old.ids());
+    nodes.witnesses().start(0);
   }
 }

@@ -38,6 +38,8 @@ class HostListTest {
     found(file("127.0.0.1\n127.0.0.1\n")).isRefused("a peer address of its own");
     found(file("127.0.0.1\nb,east\n")).isRefused("line 2 of");
     found(file("127.0.0.1:65500\n")).isRefused("line 1 of");
+    found(file("127.0.0.1 7400\n")).isRefused("write 127.0.0.1:7400");
+    found(file("127.0.0.1 east\n192.0.2.1 East\n")).isRefused("differ only in case");
     found(file("# none\n")).isRefused("needs a node");
     found(Files.writeString(dir.resolve("wide"), "127.0.0.1", UTF_16)).isRefused("UTF-8");
     found(dir.resolve("absent")).isRefused("cannot read");
@@ -45,7 +47,7 @@ class HostListTest {
   }
 
   private Verb found(Path hosts) {
-    String[] flags = {"--found", "--witness=none", "--cluster=books", "--shards=4"};
+    String[] flags = {"--found", "--witnesses=a:1,b:1,c:1", "--cluster=books", "--shards=4"};
     return Verb.run("node", flags, "--hosts", hosts, "--data", dir.resolve("data"));
   }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
-import dev.piecewise.store.server.version.Release;
+import dev.piecewise.store.identity.version.Release;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,7 +75,15 @@ final class Installation implements AutoCloseable {
   }
 
   void start(int node, String flags, String javaOptions) throws IOException {
-    var builder = launcher("node --until-end-of-input " + flags, javaOptions);
+    spawn(node, launcher("node --until-end-of-input " + flags, javaOptions));
+  }
+
+  /** It goes by a number that no node has. */
+  void startWitness(int number, String flags) throws IOException {
+    spawn(number, launcher("witness run --until-end-of-input " + flags, ""));
+  }
+
+  private void spawn(int node, ProcessBuilder builder) throws IOException {
     nodes.put(node, builder.redirectErrorStream(true).redirectOutput(logOf(node).toFile()).start());
   }
 

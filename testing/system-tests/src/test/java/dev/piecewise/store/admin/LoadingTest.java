@@ -7,16 +7,16 @@ import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.contracts.placement.Witness;
-import dev.piecewise.store.server.node.BulkLoader;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.ClusterIdentity;
-import dev.piecewise.store.server.node.CommandFiles;
-import dev.piecewise.store.server.node.StoreNode;
-import dev.piecewise.store.server.node.Tuning;
+import dev.piecewise.store.node.BulkLoader;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.ClusterIdentity;
+import dev.piecewise.store.node.CommandFiles;
+import dev.piecewise.store.node.StoreNode;
+import dev.piecewise.store.node.Tuning;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,7 +60,26 @@ class LoadingTest {
     up("SET a 1\nSET b 2\nSET a 3\n").isRefused("is given twice");
     up("SET a 1\nDEL a\n").isRefused("command 2 of");
     up("SET a 1\n*3\r\n$3\r\nSET\r\n$1\r\nb\r\n$40\r\nshort").isRefused("ends within a command");
+    up("").isRefused("holds no command");
+    up("SELECT 0\nSET a 1\n").isRefused("is SELECT");
+    up("SET name O'Brien\n").isRefused("double quotes");
+    up("SET a 1\rSET b 2\r").isRefused("LF or CRLF");
     assertThat(dir.resolve("cluster/cluster.json")).doesNotExist();
+  }
+
+  @Test
+  void aFileMayHaveAByteOrderMarkAndLackItsLastLineEnd() throws IOException {
+    var keys = new CommandFiles(List.of(Path.of(file("keys", "\uFEFFSET a 1\r\nSET b \"2 3\""))));
+    var read = new ArrayList<String>();
+    keys.read(0, (key, value) -> read.add(key.utf8() + "=" + value.utf8()));
+    assertThat(read).containsExactly("a=1", "b=2 3");
+  }
+
+  /** B520. */
+  @Test
+  void aUrlIsNotTakenForAPath() {
+    Verb.run("backup", "--dir", dir, "--to", "s3://bucket/monday").isRefused("is a URL");
+    Verb.run("up", "--dir", "file:///cluster").isRefused("is a URL");
   }
 
   @Test
@@ -75,7 +94,7 @@ class LoadingTest {
       assertThatThrownBy(() -> BulkLoader.pack(config, List.of(0), keys, scratch))
           .hasMessageContaining("in use by another load");
 
-      StoreNode.found(config, 0, data, Witness.NONE, Optional.of(first));
+      StoreNode.found(config, 0, data, Optional.of(first));
     }
   }
 
@@ -147,7 +166,7 @@ class LoadingTest {
     return Verb.run(
         "node",
         "--found",
-        "--witness=none",
+        "--witnesses=127.0.0.1:3",
         "--id",
         0,
         "--data",

@@ -40,7 +40,7 @@ class LocalRestartTest {
       assertHolds(cluster, 0, ON_SHARD_0, "second");
 
       cluster.await("shard 0 is whole", it -> it.ownerOf(0).state() == Status.Health.HEALTHY);
-      int leader = cluster.status().ownerOf(0).leader();
+      int leader = cluster.awaitLeader(0);
       cluster.kill(leader);
       List.of(leader, 3, 4, 5).forEach(cluster::start);
       setBoth(cluster, "third");

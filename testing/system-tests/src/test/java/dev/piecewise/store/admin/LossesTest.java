@@ -6,16 +6,20 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.piecewise.store.admin.Losses.Transaction;
 import dev.piecewise.store.admin.Losses.Unknown;
 import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.IdFence;
 import dev.piecewise.store.contracts.shard.SlotRange;
-import dev.piecewise.store.participant.RestoredHistory;
 import dev.piecewise.store.participant.ShardRow.CollectedRange;
+import dev.piecewise.store.recovery.AttemptEvidence;
+import dev.piecewise.store.recovery.AttemptEvidence.History;
+import dev.piecewise.store.recovery.AttemptEvidence.Kind;
+import dev.piecewise.store.recovery.AttemptEvidence.LocalWrites;
+import dev.piecewise.store.recovery.AttemptEvidence.RowHolder;
+import dev.piecewise.store.recovery.AttemptEvidence.Sign;
+import dev.piecewise.store.recovery.RecoveryState.GroupHosts;
+import dev.piecewise.store.recovery.RecoveryState.ReplicaLog;
 import dev.piecewise.store.replication.RecoveryHistory;
-import dev.piecewise.store.server.node.AttemptEvidence;
-import dev.piecewise.store.server.node.AttemptEvidence.Kind;
-import dev.piecewise.store.server.node.AttemptEvidence.Seat;
-import dev.piecewise.store.server.node.AttemptEvidence.Sign;
-import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
-import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -30,16 +34,23 @@ class LossesTest {
       List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
   private final Map<Integer, List<Sign>> rows = new HashMap<>();
   private final long[] forgottenBelow = new long[3];
-  private final Map<Integer, List<CollectedRange>> thinned = new HashMap<>();
+  private final Map<Integer, List<CollectedRange>> collected = new HashMap<>();
   private final List<Transaction> atRisk = new ArrayList<>();
   private final List<Unknown> unknown = new ArrayList<>();
   private final List<String> unlisted = new ArrayList<>();
   private final List<List<Number>> retracted = new ArrayList<>();
 
+  private final Map<Integer, History> histories = new HashMap<>();
+
+  /** How many signs of each log are known to have committed. */
+  private final int[] committed = new int[3];
+
+  private final Map<Integer, List<LocalWrites>> writes = new HashMap<>();
+  private IdFence fence;
   private int inMidCopy = -1;
 
   /** What follows a sign in a log. */
-  private final IdentityHashMap<Sign, List<Seat>> seats = new IdentityHashMap<>();
+  private final IdentityHashMap<Sign, List<RowHolder>> rowNumbers = new IdentityHashMap<>();
 
   @Test
   void whatTwoDamagedShardsAwaitOfEachOtherIsListed() {
@@ -133,9 +144,10 @@ class LossesTest {
     for (long stamp = 5; stamp <= 7; stamp++) {
       show(0, stamp, Kind.YES, List.of(0, 10));
       show(1, stamp, Kind.KEYS, List.of(0, 10), "x" + stamp);
-      var taken = new Seat(stamp == 5 ? 1 : 0, new AttemptId(stamp, 0, 0));
-      seats.put(
-          signs.get(1).getLast(), stamp == 5 ? List.of(taken, new Seat(1, null)) : List.of(taken));
+      var taken = new RowHolder(stamp == 5 ? 1 : 0, new AttemptId(stamp, 0, 0));
+      rowNumbers.put(
+          signs.get(1).getLast(),
+          stamp == 5 ? List.of(taken, new RowHolder(1, null)) : List.of(taken));
     }
 
     list();
@@ -152,8 +164,8 @@ class LossesTest {
 
     assertThat(unknown)
         .containsExactly(
-            new Unknown(1, 10, 19, null, false),
-            new Unknown(2, 20, 29, "1970-01-01T00:01:00Z", false));
+            new Unknown(1, 10, 19, null, false, List.of()),
+            new Unknown(2, 20, 29, "1970-01-01T00:01:00Z", false, List.of()));
     assertThat(unknown.getLast().sentences().getLast())
         .contains("slots 20-29", "cannot know", "half applied");
     assertThat(unknown.getFirst().sentences()).singleElement().asString().contains("a split");
@@ -161,10 +173,10 @@ class LossesTest {
 
   /** Shard 2 went out first, and the other two went on deleting the votes that did not name it. */
   @Test
-  void votesThatWereThinnedCountAsForgotten() {
+  void votesThatWereCollectedCountAsForgotten() {
     var collectedRange = new CollectedRange(0, 60, List.of(new SlotRange(20, 29)));
-    thinned.put(0, List.of(collectedRange));
-    thinned.put(1, List.of(collectedRange));
+    collected.put(0, List.of(collectedRange));
+    collected.put(1, List.of(collectedRange));
     show(0, 5, Kind.OUTCOME, List.of(0, 10));
     show(0, 6, Kind.OUTCOME, List.of(0, 10, 20));
     list();
@@ -191,23 +203,77 @@ class LossesTest {
     assertThat(unlisted).hasSize(15_000).contains("200000", "214999");
   }
 
-  /** B389. Shard 1 has kept what was restored, and shard 2 has not. */
+  /** Attempt 5 was declined long before the logs end, and 6 was aborted at their very end. */
   @Test
-  void restoredIdsMayBeLostInAnySlotAndMakeRoomForOthers() {
-    forgottenBelow[1] = RestoredHistory.STAMP + 1;
-    for (int number = 0; number < 200_000; number++) {
-      String id = Integer.toString(number);
-      var attempt = new AttemptId(RestoredHistory.STAMP, 0, number);
-      signs.getFirst().add(new Sign(attempt, Kind.OUTCOME, List.of(0), id, id, List.of()));
-    }
-    show(0, 5, Kind.OUTCOME, List.of(0, 10));
+  void whatIsKnownToHaveAbortedIsNotListed() {
+    show(1, 5, Kind.KEYS, List.of(10, 20), "x");
+    show(1, 5, Kind.NO, List.of());
+    show(2, 5, Kind.YES, List.of(10, 20));
+    committed[1] = 2;
+    show(1, 6, Kind.NO, List.of());
+    show(2, 6, Kind.YES, List.of(10, 20));
+    show(2, 6, Kind.ABORTED, List.of(10, 20));
 
     list();
 
-    assertThat(atRisk).hasSize(200_000);
-    assertThat(atRisk.getFirst().lostOn()).containsExactly(2);
-    assertThat(atRisk.getLast().lostOn()).containsExactly(1);
-    assertThat(unlisted).containsExactly("0");
+    assertThat(atRisk).isEmpty();
+  }
+
+  /** B429. */
+  @Test
+  void aWriteWithinAShardThatMayNotHaveCommittedIsListed() {
+    writes.put(0, List.of(new LocalWrites(5, List.of("61"), List.of("served"))));
+    writes.put(1, List.of(new LocalWrites(5, List.of("62"), List.of("x"))));
+
+    list();
+
+    assertThat(atRisk)
+        .extracting(Transaction::id, Transaction::inDoubtOn)
+        .containsExactly(tuple("b", List.of(1)));
+    assertThat(unknown.getFirst().sentences().getLast()).contains("keys [x]");
+  }
+
+  @Test
+  void anOrdinaryRecoveryNeedsNoFence() {
+    inMidCopy = 1;
+
+    list();
+
+    assertThat(fence).isEqualTo(IdFence.NONE);
+  }
+
+  /** B242 and B389. Shard 1 has served since the history began, and shard 2 goes back to before. */
+  @Test
+  void aShardThatMayLackWhatHasNoHistoryIsFenced() {
+    histories.put(0, new History(false, true, 700, IdFence.NONE));
+    histories.put(1, new History(false, true, 900, IdFence.NONE));
+    histories.put(2, History.NOT_SHOWN);
+
+    list();
+
+    assertThat(fence)
+        .isEqualTo(new IdFence(true, List.of(new IdFence.Closed(new SlotRange(20, 29), 900))));
+  }
+
+  @Test
+  void aTableThatHasYetToBeUpgradedMayHaveIdsOfAnyDeadlineSoFar() {
+    long latest = Instant.now().plus(Duration.ofHours(1)).toEpochMilli();
+    histories.put(1, new History(true, false, 0, null));
+    histories.put(2, new History(true, false, 0, null));
+
+    list();
+
+    assertThat(fence.closed()).hasSize(2).allMatch(it -> it.deadlinesBelowMillis() >= latest);
+  }
+
+  @Test
+  void aFenceThatSurvivesAnywhereIsRaisedAgain() {
+    var earlier = IdFence.closing(List.of(new IdFence.Closed(new SlotRange(0, 19), 5)));
+    histories.put(0, new History(false, true, 0, earlier));
+
+    list();
+
+    assertThat(fence).isEqualTo(earlier);
   }
 
   private void show(int shard, long stamp, Kind kind, List<Integer> slots, String... keys) {
@@ -222,6 +288,7 @@ class LossesTest {
         new Losses(
             (_, step) -> page(step),
             (_, shard, attempt) -> retracted.add(List.of(shard, attempt.stamp())),
+            Duration.ofHours(1),
             new ForcedRecovery.Listener() {
               @Override
               public void forcing(ForcedRecovery.Forced group) {}
@@ -244,6 +311,7 @@ class LossesTest {
     losses.list(shards, unlisted::addAll);
     losses.list(shards, _ -> {});
     assertThat(losses.areListed(shards)).isTrue();
+    fence = losses.fence();
   }
 
   /** The log has one sign on each page, and the table has one page. */
@@ -259,13 +327,19 @@ class LossesTest {
             0,
             List.of(),
             List.of(signs.get(shard).get(index)),
-            seats.get(signs.get(shard).get(index)))
+            rowNumbers.getOrDefault(signs.get(shard).get(index), List.of()),
+            History.NOT_SHOWN,
+            index < committed[shard],
+            List.of())
         : new AttemptEvidence(
             null,
             forgottenBelow[shard],
-            thinned.getOrDefault(shard, List.of()),
+            collected.getOrDefault(shard, List.of()),
             step.getFirst().equals("LOG") ? List.of() : rows.getOrDefault(shard, List.of()),
-            List.of());
+            List.of(),
+            histories.getOrDefault(shard, new History(false, true, 0, IdFence.NONE)),
+            false,
+            writes.getOrDefault(shard, List.of()));
   }
 
   private SurvivingReplicas survivor(int shard) {

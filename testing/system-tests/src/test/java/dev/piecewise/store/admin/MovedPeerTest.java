@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.ClusterConfig.Member;
-import dev.piecewise.store.server.node.Connectivity;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.ClusterConfig.Member;
+import dev.piecewise.store.node.Connectivity;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -74,7 +74,8 @@ class MovedPeerTest {
     var before = List.of(Ports.member(0, port, false), Ports.member(1, port, false).asJoined());
     var after = List.of(Ports.member(2, port, false), Ports.member(3, port, false).asJoined());
     var config = new ClusterConfig("books", 1, before.subList(0, 1), null);
-    try (var nodes = new SeparateNodes(dir, config)) {
+    try (var nodes = new SeparateNodes(dir, config);
+        var next = new SeparateWitnesses(dir.resolve("next"), SeparateWitnesses.freeAddresses(1))) {
       nodes.found(0);
       nodes.start(0);
       nodes.awaitLog(0, "serves clients");
@@ -98,7 +99,7 @@ class MovedPeerTest {
               after.getFirst().client(),
               "--accept-data-loss",
               "--witness",
-              nodes.witness(),
+              next.startOnce().list(),
               "--timeout",
               "90s")
           .succeeds();

@@ -2,10 +2,11 @@ package dev.piecewise.store.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.cli.TestCluster;
+import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.node.ClusterConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,80 +16,110 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** {@code recover --witness}. */
 @Timeout(300)
 class NewWitnessRecoveryTest {
-  private static final List<Integer> NODES = List.of(0, 1, 2);
+  private static final Reply BALANCE = new Reply.Bulk("balance");
 
   @TempDir Path dir;
 
   @Test
-  void aCopyAtTheOriginalsAddressesDoesNotTakeItsWitness() throws Exception {
-    Path folder = dir.resolve("c");
-    try (var cluster = TestCluster.start(folder, 1, 1)) {
-      var logins = new Logins(cluster);
-      cluster.run("witness", dir.resolve("share")).succeeds();
-      logins.asOperator(0, "SET k balance");
-      cluster.terminate(0);
-      Files.move(folder, dir.resolve("original"));
-      DurabilityTest.copy(dir.resolve("original"), folder);
-      cluster.start(0);
+  void aCopyAtTheOriginalsAddressesLeavesItsWitnessAlone() throws Exception {
+    try (var nodes = start(1);
+        var spare = spareWitness()) {
+      nodes.terminate(0);
+      Path original = Files.move(nodes.data(0), dir.resolve("original"));
+      DurabilityTest.copy(original, nodes.data(0));
+      nodes.restartAll();
+      nodes.run(0, "recover", "--accept-data-loss", "--witness", spare.list()).succeeds();
+      assertThat(nodes.call(0, "GETSET", "k", "trial")).isEqualTo(BALANCE);
+      nodes.terminate(0);
 
-      cluster
-          .run("recover", "--accept-data-loss", "--witness", dir.resolve("spare"))
-          .isRefused("would stop the original");
+      Files.move(nodes.data(0), dir.resolve("copy"));
+      Files.move(original, nodes.data(0));
+      nodes.restartAll();
 
-      cluster.terminate(0);
-      Files.move(folder, dir.resolve("copy"));
-      Files.move(dir.resolve("original"), folder);
-      cluster.start(0);
-      cluster.awaitHealthy();
-      assertThat(logins.asOperator(0, "GET k")).contains("balance");
+      assertThat(nodes.call(0, "GET", "k")).isEqualTo(BALANCE);
     }
   }
 
+  /** B238. */
   @Test
-  void survivorsThatMayHaveBeenReplacedAreNamedAndNotWaitedFor() throws Exception {
-    try (var cluster = TestCluster.start(dir.resolve("c"), 3, 1)) {
-      Files.move(cluster.witness(), dir.resolve("lost"));
-      NODES.forEach(cluster::pause);
-      // Longer than a lease.
-      Thread.sleep(5_000);
-      NODES.forEach(cluster::resume);
-      var local = LocalCluster.in(new ClusterFolder(dir.resolve("c")));
-      cluster.await(
-          "all are in doubt",
-          _ ->
-              local.survey().reports().values().stream()
-                      .filter(it -> it.disk().lease().inDoubt())
-                      .count()
-                  == NODES.size());
+  void nodesAreGivenUpUnderNewWitnessesOnlyOnTheWordThatTheyAreOff() throws Exception {
+    try (var nodes = start(3);
+        var spare = spareWitness()) {
+      nodes.witnesses().kill(0);
+      nodes.kill(1);
+      nodes.kill(2);
+      nodes.await(
+          "they are missed",
+          () ->
+              nodes.status().nodes().stream()
+                  .skip(1)
+                  .allMatch(it -> it.state() == Status.Life.DOWN));
+      Object[] flags = {"--accept-data-loss", "--lost", "1,2"};
+      nodes.run(0, "recover", flags).isRefused("witnesses");
+      nodes.run(0, "recover", flags, "--witness", spare.list()).isRefused("--lost-are-off");
 
-      Object[] flags = {"--accept-data-loss", "--witness", dir.resolve("next"), "--timeout=60s"};
-      cluster.run("recover", flags).isRefused("run resume");
+      nodes.run(0, "recover", flags, "--witness", spare.list(), "--lost-are-off").succeeds();
+
+      assertThat(nodes.call(0, "GET", "k")).isEqualTo(BALANCE);
+    }
+  }
+
+  /** B681. Unlike a reset, a recovery is nobody's word that no disk has gone back. */
+  @Test
+  void newWitnessesDoNotVouchForDisksThatNoneHasJudged() throws Exception {
+    try (var nodes = start(3);
+        var spare = spareWitness()) {
+      nodes.witnesses().kill(0);
+      nodes.restartAll();
+
+      assertThat(
+              nodes
+                  .run(0, "recover", "--accept-data-loss", "--witness", spare.list())
+                  .succeeds()
+                  .out())
+          .contains("UNKNOWN: in slots", "its latest writes may be lost");
+      assertThat(nodes.call(0, "GET", "k")).isEqualTo(BALANCE);
     }
   }
 
   /** B241. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void survivorsThatRestartBeforeTheirTopologyNamesItKeepTheirLogs(boolean isFormerLost)
+  void survivorsThatRestartAsTheirGenerationBeginsKeepTheirLogs(boolean isFormerLost)
       throws Exception {
-    try (var cluster = TestCluster.start(dir.resolve("c"), 3, 1)) {
-      var logins = new Logins(cluster);
-      logins.asOperator(0, "SET k balance");
-      cluster.awaitHealthy();
+    try (var nodes = start(3);
+        var spare = spareWitness()) {
       if (isFormerLost) {
-        Files.move(cluster.witness(), dir.resolve("lost"));
+        nodes.witnesses().kill(0);
       }
-      Object[] flags = {"--accept-data-loss", "--witness", dir.resolve("next")};
+      Object[] flags = {"--accept-data-loss", "--witness", spare.list()};
       // Beginning a generation takes longer than this, so the run stops there.
-      cluster.await(
-          "a generation has begun",
-          _ -> cluster.run("recover", flags, "--timeout=1s").out().contains("Generation"));
-      cluster.killAll();
-      NODES.forEach(cluster::start);
+      assertThat(nodes.run(0, "recover", flags, "--timeout=1s").out()).contains("Generation");
 
-      cluster.await("the shard leads", it -> it.shards().getFirst().leader() != null);
-      assertThat(cluster.run("recover", flags).succeeds().out()).doesNotContain("may be lost");
-      assertThat(logins.asOperator(0, "GET k")).contains("balance");
+      nodes.restartAll();
+      // New witnesses vouch for no disk. This word is no help to one that is taken for old.
+      nodes.run(0, "resume").succeeds();
+      nodes.await("the shard leads", () -> nodes.status().shards().getFirst().leader() != null);
+
+      assertThat(nodes.run(0, "recover", flags).succeeds().out()).doesNotContain("may be lost");
+      assertThat(nodes.call(0, "GET", "k")).isEqualTo(BALANCE);
     }
+  }
+
+  private SeparateNodes start(int size) throws Exception {
+    int port = Ports.freeFor(size);
+    var members = IntStream.range(0, size).mapToObj(id -> Ports.member(id, port, false)).toList();
+    var config = new ClusterConfig("books", 1, members, null);
+    var nodes = new SeparateNodes(dir, config);
+    config.ids().forEach(nodes::found);
+    nodes.restartAll();
+    assertThat(nodes.call(0, "SET", "k", "balance")).isEqualTo(new Reply.Status("OK"));
+    nodes.awaitAllUp();
+    return nodes;
+  }
+
+  private SeparateWitnesses spareWitness() {
+    return new SeparateWitnesses(dir.resolve("spare"), SeparateWitnesses.freeAddresses(1))
+        .startOnce();
   }
 }

@@ -11,6 +11,7 @@ import dev.piecewise.audit.faults.Firewall;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.identity.quorum.LeaseTimes;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -74,10 +75,8 @@ class OldDisksTest {
         cluster.resume(node);
       }
       cluster.awaitHealthy();
-      // A snapshot that is newer than the witness's last record cannot be told from a power cut.
-      long written = Scenes.latestIndexIn(cluster.witness());
-      cluster.await(
-          "later marks are on record", _ -> Scenes.latestIndexIn(cluster.witness()) >= written + 3);
+      // A snapshot that has the witness's last mark cannot be told from a power cut.
+      Thread.sleep(LeaseTimes.TICK.multipliedBy(4));
       try {
         firewall.cutOff(2);
         set(cluster, 0, "k", "new");

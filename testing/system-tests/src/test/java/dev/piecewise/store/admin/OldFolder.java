@@ -22,6 +22,7 @@ import org.tukaani.xz.XZInputStream;
  * @param placement each shard's nodes, once the change that was under way has finished
  * @param values the acknowledged plain writes; null for a deletion
  * @param feeds the ids that the feed gave after each cursor; null in a release without a feed
+ * @param users whether each may still log in, with "NAME-password"; null in a release without users
  */
 record OldFolder(
     String confirmed,
@@ -30,7 +31,8 @@ record OldFolder(
     long opening,
     List<Transfer> transfers,
     Map<String, String> values,
-    Map<String, List<String>> feeds) {
+    Map<String, List<String>> feeds,
+    Map<String, Boolean> users) {
   private static final String MARKER = "place-";
   private static final int MARKER_DIGITS = 16;
 

@@ -1,6 +1,7 @@
 package dev.piecewise.store.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.piecewise.cli.TestCluster;
@@ -8,7 +9,9 @@ import dev.piecewise.cli.Verb;
 import dev.piecewise.store.admin.OldFolder.Transfer;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.identity.version.NodeVersion;
+import dev.piecewise.store.identity.version.Release;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,51 +35,57 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OldFoldersTest {
   private static final String UNVERSIONED = "d98a959a";
   private static final String VERSION_1 = "305d4910";
+  private static final String VERSION_2 = "c8f9d869";
   private static final String COMMITTED = "COMMITTED";
   private static final String UNKNOWN = "UNKNOWN";
 
   @TempDir Path dir;
 
   @ParameterizedTest
-  @ValueSource(strings = {UNVERSIONED, VERSION_1})
+  @ValueSource(strings = {UNVERSIONED, VERSION_1, VERSION_2})
   void undecidedTransactionsAreDecided(String release) throws Exception {
     upgrade(release, "mid-transaction");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {UNVERSIONED, VERSION_1})
+  @ValueSource(strings = {UNVERSIONED, VERSION_1, VERSION_2})
   void aSplitFinishes(String release) throws Exception {
     upgrade(release, "mid-split");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {UNVERSIONED, VERSION_1})
+  @ValueSource(strings = {UNVERSIONED, VERSION_1, VERSION_2})
   void aMoveFinishes(String release) throws Exception {
     upgrade(release, "mid-move");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {UNVERSIONED, VERSION_1})
+  @ValueSource(strings = {UNVERSIONED, VERSION_1, VERSION_2})
   void loadedTablesOpen(String release) throws Exception {
     upgrade(release, "loaded");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {UNVERSIONED, VERSION_1})
+  @ValueSource(strings = {UNVERSIONED, VERSION_1, VERSION_2})
   void aRecoveredClusterServes(String release) throws Exception {
     upgrade(release, "recovered");
   }
 
   @Test
-  void cursorsGoOnBeforeAndAfterTheVersionIsRaised() throws Exception {
-    OldFolder told = unpack(VERSION_1, "backed-up");
+  void aRestoredClusterServesAndKeepsItsUsers() throws Exception {
+    upgrade(VERSION_2, "restored");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {VERSION_1, VERSION_2})
+  void cursorsGoOnThroughOldAndNewWrites(String release) throws Exception {
+    OldFolder told = unpack(release, "backed-up");
     assertThat(told.feeds()).hasSize(2);
     try (var cluster = TestCluster.resume(dir.resolve("cluster"));
         Client client = cluster.connect(0)) {
       for (var feed : told.feeds().entrySet()) {
         assertThat(idsAfter(feed.getKey())).containsExactlyInAnyOrderElementsOf(feed.getValue());
       }
-      cluster.run("upgrade").succeeds();
       assertThat(insist(client, addOne("later"))).isEqualTo(COMMITTED);
       for (var feed : told.feeds().entrySet()) {
         assertThat(idsAfter(feed.getKey()))
@@ -86,13 +96,24 @@ class OldFoldersTest {
   }
 
   @Test
+  void aBackupThatSaysItsClusterWasOpenIsRestored() throws Exception {
+    OldFolder told = unpack(VERSION_2, "backed-up");
+    Path restored = dir.resolve("restored");
+    Verb.run("restore", "--from", dir.resolve("cluster/backup"), "--dir", restored).succeeds();
+    try (var cluster = TestCluster.resume(restored);
+        Client client = cluster.connect(0)) {
+      audit(client, told);
+    }
+  }
+
+  @Test
   void aBackupIsRestored() throws Exception {
     OldFolder told = unpack(VERSION_1, "backed-up");
     Path restored = dir.resolve("restored");
     Path backup = dir.resolve("cluster/backup");
     // B266. It does not say whether clients had to log in.
     Object[] found =
-        "node --found --cluster=new --shards=1 --member=127.0.0.1:1,127.0.0.1:2 --witness=none"
+        "node --found --cluster=new --shards=1 --member=127.0.0.1:1,127.0.0.1:2 --witnesses=127.0.0.1:3"
             .split(" ", -1);
     Verb.run(found, "--id=0", "--data", dir.resolve("data"), "--restore", backup)
         .isRefused("--insecure");
@@ -108,21 +129,105 @@ class OldFoldersTest {
     }
   }
 
-  /** B296. Both releases refuse a folder whose owner has that format, and only one may go back. */
+  /** B296. d98a959a knows no version, and refuses a folder whose owner has that format. */
   @ParameterizedTest
-  @ValueSource(strings = {UNVERSIONED, VERSION_1})
-  void aFolderIsClosedToAReleaseThatCannotReadItAnyMore(String release) throws Exception {
+  @ValueSource(strings = {UNVERSIONED, VERSION_1, VERSION_2})
+  void anOpenedFolderIsClosedToEveryEarlierRelease(String release) throws Exception {
     unpack(release, "loaded");
     try (var cluster = TestCluster.resume(dir.resolve("cluster"))) {
-      assertThat(Files.readString(cluster.data(0).resolve("owner")).contains("] format 8, "))
-          .isEqualTo(release.equals(UNVERSIONED));
+      assertThat(cluster.data(0).resolve("owner")).content().contains("] format 8, ");
+      assertThatThrownBy(() -> new NodeVersion(new Release("0.2.0", 1, 2), cluster.data(0)))
+          .hasMessageContaining("is of a cluster at version 3");
     }
   }
 
-  /** Nodes that are started one by one have no witness until they are given one. */
+  /** That release had no witness, so the first ones are filled from the nodes. */
   @Test
-  void realMachinesWaitForResumeAtTheirFirstStart() throws Exception {
+  void realMachinesWithoutAWitnessFolderWaitForAReset() throws Exception {
     OldFolder told = unpack(UNVERSIONED, "mid-transaction");
+    try (var nodes = onRealMachines()) {
+      nodes.restartAll();
+      Scenes.assertNeverAnswers(nodes.connect(0), "account:0");
+      assertThat(nodes.run(0, "status").out()).contains("`witness reset");
+
+      Object[] via = {"--connect", nodes.status().nodes().getFirst().client()};
+      Verb.run("witness", "reset", nodes.witnesses().list(), "--old-are-off", via).succeeds();
+      nodes.restartAll();
+      auditWhenSettled(nodes, told);
+    }
+  }
+
+  @Test
+  void realMachinesImportTheirWitnessFolderOnce() throws Exception {
+    OldFolder told = unpack("c8f9d869", "mid-transaction");
+    Path former = dir.resolve("cluster/witness");
+    try (var nodes = onRealMachines();
+        var others = new SeparateWitnesses(dir, SeparateWitnesses.freeAddresses(1))) {
+      String witnesses = "--witnesses=" + nodes.witnesses().startOnce().list();
+      var early =
+          CompletableFuture.supplyAsync(() -> Verb.run("witness", "import", former, witnesses));
+      // As a node of that release did, but for one that the cluster does not have.
+      String founding = Scenes.filesIn(former).getFirst().getFileName().toString().substring(0, 16);
+      for (long count = 0; !early.isDone(); count++, Thread.sleep(200)) {
+        Files.createFile(
+            former.resolve(
+                ("%s-%08x" + "-%016x".repeat(5) + ".start")
+                    .formatted(founding, 99, 1, 1, count, 0, 0)));
+      }
+      early.get().isRefused("still in use");
+
+      Verb.run("witness", "import", former, witnesses).succeeds();
+      assertThat(former).isDirectoryNotContaining("glob:**.witness");
+      nodes.restartAll();
+      auditWhenSettled(nodes, told);
+      Verb.run("witness", "import", former, witnesses).succeeds();
+      Verb.run("witness", "import", former, "--witnesses=" + others.startOnce().list())
+          .isRefused("imported into other witnesses");
+
+      nodes.kill(1);
+      Folders.erase(nodes.data(1));
+      nodes.start(1);
+      nodes.awaitAllUp();
+      auditWhenSettled(nodes, told);
+    }
+  }
+
+  /** The witness folder has marks that these disks lack. */
+  @Test
+  void disksThatWentBackBeforeTheUpgradeDoNotServe() throws Exception {
+    unpack("c8f9d869", "loaded");
+    Path former = dir.resolve("cluster/witness");
+    for (Path mark : Scenes.filesIn(former)) {
+      String name = mark.getFileName().toString();
+      if (name.endsWith(".start")) {
+        Files.createFile(former.resolve(name.substring(0, 60) + "1" + name.substring(61)));
+      }
+    }
+    try (var nodes = onRealMachines()) {
+      Verb.run("witness", "import", former, "--witnesses=" + nodes.witnesses().startOnce().list())
+          .succeeds();
+      nodes.restartAll();
+      nodes.await("node 0 is old", () -> nodes.status().nodes().getFirst().oldDisk());
+      Scenes.assertNeverAnswers(nodes.connect(0), "account:0");
+    }
+  }
+
+  /** A blank witness would confirm any disk. */
+  @Test
+  void upFillsNoWitnessForAClusterThatHasLostItsFolder() throws Exception {
+    unpack("c8f9d869", "loaded");
+    Path cluster = dir.resolve("cluster");
+    Folders.erase(cluster.resolve("witness"));
+    try {
+      assertThat(Verb.run("up", "--dir", cluster, "--port", Ports.freeFor(8)).err())
+          .contains("`witness reset");
+    } finally {
+      Verb.run("down", "--dir", cluster);
+    }
+  }
+
+  /** With three witnesses, and a description as an operator writes it: without the founding. */
+  private SeparateNodes onRealMachines() throws IOException {
     var folder = new ClusterFolder(dir.resolve("cluster"));
     ClusterConfig before = folder.config().orElseThrow();
     int port = Ports.freeFor(before.ids().size());
@@ -130,20 +235,23 @@ class OldFoldersTest {
         before.ids().stream()
             .map(id -> Ports.member(id, port, before.node(id).coordinatorOnly()))
             .toList();
-    try (var nodes = new SeparateNodes(folder.path(), before.withNodes(members))) {
-      nodes.restartAll();
-      Scenes.assertNeverAnswers(nodes.connect(0), "account:0");
-      assertThat(nodes.status().ownerOf(0).diagnosis().cure()).contains("`resume`");
+    return new SeparateNodes(
+        folder.path(),
+        before
+            .withNodes(members)
+            .foundedAs(null)
+            .withWitnesses(SeparateWitnesses.freeAddresses(3)));
+  }
 
-      nodes.run(0, "resume").succeeds();
-      nodes.run(0, "witness", nodes.witness()).succeeds();
-      nodes.restartAll();
-      nodes.await(
-          "nothing is in doubt",
-          () -> nodes.status().allHealthy() && nodes.status().inDoubt() == 0);
-      try (Client client = nodes.connect(0)) {
-        audit(client, told);
-      }
+  private static void auditWhenSettled(SeparateNodes nodes, OldFolder told) throws Exception {
+    nodes.await(
+        "nothing is in doubt",
+        () -> {
+          Status status = nodes.status();
+          return status.allHealthy() && status.inDoubt() == 0;
+        });
+    try (Client client = nodes.connect(0)) {
+      audit(client, told);
     }
   }
 
@@ -198,7 +306,7 @@ class OldFoldersTest {
         .toList();
   }
 
-  /** The restarts read what this build has written on top of the old rows, at each version. */
+  /** The restarts read what this build has written on top of the old rows. */
   private void upgrade(String release, String scene) throws Exception {
     OldFolder told = unpack(release, scene);
     try (var cluster = TestCluster.resume(dir.resolve("cluster"))) {
@@ -212,10 +320,7 @@ class OldFoldersTest {
         assertThat(audit(client, told)).isEqualTo(outcomes);
       }
 
-      assertThat(auditAfterAPowerCut(cluster, told)).isEqualTo(outcomes);
-
-      assertThat(cluster.status().version().cluster()).isEqualTo(1);
-      cluster.run("upgrade").succeeds();
+      assertThat(cluster.status().version().cluster()).isEqualTo(3);
       assertThat(auditAfterAPowerCut(cluster, told)).isEqualTo(outcomes);
     }
   }
@@ -225,8 +330,20 @@ class OldFoldersTest {
     cluster.killAll();
     cluster.run("up").succeeds();
     awaitSettled(cluster, told);
+    auditUsers(cluster, told);
     try (Client client = cluster.connect(0)) {
       return audit(client, told);
+    }
+  }
+
+  private static void auditUsers(TestCluster cluster, OldFolder told) throws Exception {
+    for (var user :
+        Objects.requireNonNullElse(told.users(), Map.<String, Boolean>of()).entrySet()) {
+      try (Client client = cluster.connect(0)) {
+        assertThat(insist(client, List.of("AUTH", user.getKey(), user.getKey() + "-password")))
+            .as("the login of %s", user.getKey())
+            .startsWith(user.getValue() ? "OK" : "-WRONGPASS");
+      }
     }
   }
 

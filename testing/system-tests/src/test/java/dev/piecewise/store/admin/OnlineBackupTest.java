@@ -10,8 +10,8 @@ import dev.piecewise.cli.audit.InProcessSubcommands;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.client.RetryingClient;
 import dev.piecewise.store.contracts.backup.Backup;
-import dev.piecewise.store.server.node.BackupRelay;
-import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.node.BackupRelay;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,17 +95,20 @@ class OnlineBackupTest {
     int port = Ports.freeFor(2);
     var members = List.of(Ports.member(0, port, false), Ports.member(1, port, false));
     try (var nodes = new SeparateNodes(dir, new ClusterConfig("books", 3, members, null))) {
-      nodes.foundWith(live.witness(), 0, "--restore=" + backup).isRefused("witness");
       nodes.found(0, "--restore=" + backup);
       nodes.found(1, "--retention=" + RETENTION_SECONDS);
       nodes.start(0);
       nodes.start(1);
       nodes.awaitLog(0, "prepared from different backups");
 
+      nodes.kill(0);
       nodes.kill(1);
       Folders.erase(nodes.data(1));
       nodes.found(1, "--restore=" + backup);
       nodes.start(1);
+      nodes.start(0, "--witnesses=" + live.witnesses().address(0));
+      nodes.awaitRefusal(0, "its witnesses belong to a cluster that was founded without it");
+      nodes.start(0);
       nodes.awaitAllUp();
       assertThat(nodes.call(1, "GET", "acct:1")).isEqualTo(new Reply.Bulk("130"));
       assertThat(nodes.call(0, "TXN.STATUS", "paid")).isEqualTo(COMMITTED);
@@ -228,7 +231,7 @@ class OnlineBackupTest {
     return Verb.run(
         "node",
         "--found",
-        "--witness=none",
+        "--witnesses=127.0.0.1:3",
         "--id=0",
         "--data",
         dir.resolve("node"),

@@ -50,15 +50,21 @@ class OutageReportingTest {
         awaitReady(cluster, node, 200);
         assertThat(call(cluster, node, "PING")).isEqualTo(PONG);
       }
+      try (Client client = cluster.connect(0)) {
+        assertThat(PlacementTest.insist(client, "TXN.STATUS", "t"))
+            .isEqualTo(new Reply.Status("UNKNOWN"));
+        assertThat(PlacementTest.insist(client, "GET", "k")).isEqualTo(new Reply.Nil());
+      }
     }
   }
 
-  /** A write that had been sent into the cut would be in doubt. */
+  /** A plain write that had been sent into the cut would be in doubt. A refused TXN always is. */
   private static void assertRefusesUntried(TestCluster cluster, int node) throws IOException {
     try (Client client = cluster.connect(node)) {
-      for (String command : List.of("SET k v", "TXN t ADD k 1", "GET k", "PING")) {
+      for (String command : List.of("SET k v", "GET k", "PING")) {
         assertThat(client.call(command.split(" ", -1))).as(command).matches(Reply::refuses);
       }
+      assertThat(client.call("TXN", "t", "ADD", "k", "1").toString()).contains("INDOUBT");
       client.call("MULTI");
       assertThat(client.call("INCR", "k")).isEqualTo(new Reply.Status("QUEUED"));
       assertThat(client.call("EXEC")).matches(Reply::refuses);

@@ -3,9 +3,9 @@ package dev.piecewise.store.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.ClusterConfig.Member;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.ClusterConfig.Member;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,7 +25,11 @@ class PeerNameTest {
         List.of(
             new Member(first.client(), new Address("holder.test", first.peer().port()), false),
             new Member(second.client(), new Address("other.test", second.peer().port()), true));
-    try (var nodes = new SeparateNodes(dir, new ClusterConfig("books", 1, members, null))) {
+    // Names are not known to be on loopback, so one witness would not do.
+    var config =
+        new ClusterConfig("books", 1, members, null)
+            .withWitnesses(SeparateWitnesses.freeAddresses(3));
+    try (var nodes = new SeparateNodes(dir, config)) {
       Files.writeString(nodes.hosts(0), "127.0.1.1 holder.test\n");
       Files.writeString(nodes.hosts(1), "127.0.1.1 holder.test\n127.0.1.2 other.test\n");
       for (int node : List.of(0, 1)) {

@@ -62,7 +62,7 @@ class PlacementTest {
       cluster.run("drain", 0, "--undo").succeeds();
       cluster.run("move", 0, "--to", "0,1,2").succeeds();
 
-      // The chart is on no founder's description, so the erased node must be told it.
+      // The topology is on no founder's description, so the erased node must be told it.
       cluster.awaitHealthy();
       cluster.killAll();
       Folders.erase(cluster.data(3));
@@ -153,6 +153,19 @@ class PlacementTest {
           .map(shard -> shard.slots().getFirst().getFirst())
           .containsExactlyInAnyOrder(0, 4096, 8192, 12_288);
       assertAllRead(cluster, 1);
+    }
+  }
+
+  /** B521. */
+  @Test
+  void oneLargeHashTagMakesNoEmptyShards() throws Exception {
+    try (var cluster = TestCluster.start(dir, 1, 1, "--split-at-keys=" + KEYS * 9 / 10);
+        var client = cluster.connect(0)) {
+      for (int key = 0; key < KEYS; key++) {
+        assertThat(insist(client, "SET", "{tag}" + key, "")).isEqualTo(new Reply.Status("OK"));
+      }
+      cluster.awaitMark("large shard has no useful cut", 0);
+      assertThat(cluster.status().shards()).hasSize(1);
     }
   }
 

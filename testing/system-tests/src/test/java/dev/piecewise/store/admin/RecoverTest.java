@@ -8,11 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.admin.Status.Health;
 import dev.piecewise.store.admin.Status.Life;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.RecoveryState;
+import dev.piecewise.store.recovery.RecoveryState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -211,7 +211,8 @@ class RecoverTest {
         assertThat(insist(client, "TXN.STATUS", "{a}t"))
             .isEqualTo(
                 new Reply.Failure(
-                    "UNCERTAIN recover gave up some or all of this transaction; check its keys"));
+                    "UNCERTAIN recover may have given up some or all of this transaction; check its"
+                        + " keys"));
         assertThat(insist(client, "SET", "a", "2")).isEqualTo(new Reply.Status("OK"));
       }
     }
@@ -555,7 +556,7 @@ class RecoverTest {
                   .filter(it -> it.group() == -1)
                   .findAny()
                   .orElseThrow();
-          String order = "PIECEWISE RECOVER FORCE -1 %d %d %d 0";
+          String order = "PIECEWISE RECOVER RESTART -1 %d %d %d 0";
           operator.call(List.of(order.formatted(log.term(), log.stored(), highest).split(" ")));
           Thread.sleep(100);
         }

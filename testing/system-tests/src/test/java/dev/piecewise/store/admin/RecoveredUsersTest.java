@@ -3,8 +3,8 @@ package dev.piecewise.store.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;
-import dev.piecewise.store.server.generation.Generation;
-import dev.piecewise.store.server.node.NodeReport;
+import dev.piecewise.store.identity.generation.Generation;
+import dev.piecewise.store.node.NodeReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,16 +31,16 @@ class RecoveredUsersTest {
       var recover = new FutureTask<>(() -> cluster.run("recover", "--accept-data-loss"));
       Thread.ofVirtual().start(recover);
       cluster.await("a generation has begun", _ -> haveAllLeftTheFirstGeneration());
-      Files.move(cluster.witness(), dir.resolve("away"));
       cluster.await(
           "the directory leads",
           _ -> reports().anyMatch(it -> it.directory() != null && it.directory().serving()));
+      cluster.pauseWitness(0);
       for (int tries = 0; tries < 4; tries++) {
         try (var operator = cluster.connectAsOperator(0)) {
           operator.call("ACL", "SETUSER", "cards", "off");
         }
       }
-      Files.move(dir.resolve("away"), cluster.witness());
+      cluster.resumeWitness(0);
       recover.get().succeeds();
 
       logins.acl("SETUSER cards on").succeeds();
@@ -51,13 +51,12 @@ class RecoveredUsersTest {
 
   /** B264. */
   @Test
-  void theDeletionIsKeptAtVersionOneToo() throws Exception {
+  void theDeletionIsKept() throws Exception {
     try (var cluster = TestCluster.start(dir.resolve("c"), 3, 1, "--secure")) {
-      RevocationTest.goBackToVersionOne(cluster);
+
       goBackToBeforeADeletion(cluster);
       cluster.run("recover", "--accept-data-loss").succeeds();
 
-      assertThat(cluster.status().version().cluster()).isEqualTo(1);
       assertThat(NODES).noneMatch(node -> new Logins(cluster).admits(node, "loans", "pw"));
       assertThat(cluster.run("acl", "users").out().lines()).containsExactly("default");
     }

@@ -3,7 +3,7 @@ package dev.piecewise.store.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.Verb;
-import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

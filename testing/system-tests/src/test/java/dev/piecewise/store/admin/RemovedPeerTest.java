@@ -9,13 +9,13 @@ import dev.piecewise.runtime.codec.Envelope;
 import dev.piecewise.runtime.net.FrameBatcher;
 import dev.piecewise.runtime.net.Network;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.identity.generation.NodeGeneration;
+import dev.piecewise.store.identity.version.NodeVersion;
+import dev.piecewise.store.identity.version.Release;
+import dev.piecewise.store.identity.version.VersionAdmission;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.RecordingPlan;
 import dev.piecewise.store.placement.DirectoryProtocol;
-import dev.piecewise.store.server.generation.NodeGeneration;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.RecordingPlan;
-import dev.piecewise.store.server.version.NodeVersion;
-import dev.piecewise.store.server.version.Release;
-import dev.piecewise.store.server.version.VersionAdmission;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -64,7 +64,7 @@ class RemovedPeerTest implements Network.Listener {
     try (var network = new Network(settings, RecordingPlan.codec(), this)) {
       network.admitBy(
           new VersionAdmission(
-              new NodeVersion(Release.THIS, cluster.data(LOST), true),
+              new NodeVersion(Release.THIS, cluster.data(LOST)),
               new NodeGeneration(cluster.data(LOST), true, LOST, Map.of())));
       network.meet(0, config.node(0).peer().resolve());
       network.listen();

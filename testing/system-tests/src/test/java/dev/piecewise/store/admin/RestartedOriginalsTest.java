@@ -11,8 +11,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * B399, with real clones. They need their originals' addresses and paths, so a script gives them
- * namespaces of their own.
+ * B237, B238, B399, B473 and B503, with real clones. They need their originals' addresses and
+ * paths, so a script gives them namespaces of their own.
  */
 class RestartedOriginalsTest {
   private static final Path ROOT = Path.of(System.getProperty("piecewise.root"));
@@ -21,14 +21,14 @@ class RestartedOriginalsTest {
   @TempDir Path dir;
 
   @ParameterizedTest
-  @ValueSource(strings = {"told", "early"})
-  void neverServeWhatTheirClonesHaveOverwritten(String when) throws Exception {
+  @ValueSource(strings = {"run-on", "restarted", "woken", "given-up"})
+  void neverServeWhatTheirClonesHaveOverwritten(String scene) throws Exception {
     assumeTrue(
         new ProcessBuilder("unshare", "--net", "--mount", "true").start().waitFor() == 0,
         "needs namespaces");
     Path script = ROOT.resolve("testing/system-tests/src/test/python/restarted-originals.py");
     Path log = dir.resolve("log");
-    var builder = new ProcessBuilder("python3", "-B", "-u", script.toString(), when);
+    var builder = new ProcessBuilder("python3", "-B", "-u", script.toString(), scene);
     builder.environment().put("PROJECT", ROOT.toString());
     builder.environment().put("WORK", dir.toString());
     builder

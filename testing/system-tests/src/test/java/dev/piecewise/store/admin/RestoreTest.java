@@ -311,25 +311,17 @@ class RestoreTest {
       DurabilityTest.copy(cluster.data(node), backups.resolve(name + "-" + node));
     }
     if (nodes.containsAll(List.of(0, 1, 2))) {
-      List<Integer> paused = pauseTheRunning(cluster);
-      DurabilityTest.copy(dir.resolve("witness"), backups.resolve(name + "-witness"));
-      paused.forEach(cluster::resume);
+      cluster.pauseWitness(0);
+      DurabilityTest.copy(cluster.witnessData(0), backups.resolve(name + "-witness"));
+      cluster.resumeWitness(0);
     }
   }
 
   /** Disk marks then show nothing, as after snapshots from a cluster's last second. */
   private void putBackWitness(TestCluster cluster, String name) throws IOException {
-    List<Integer> paused = pauseTheRunning(cluster);
-    Snapshot.putBack(backups.resolve(name + "-witness"), dir.resolve("witness"));
-    paused.forEach(cluster::resume);
-  }
-
-  /** Every node that runs replaces a file in the witness each second. */
-  private List<Integer> pauseTheRunning(TestCluster cluster) {
-    List<Integer> running =
-        LocalCluster.in(new ClusterFolder(dir)).ids().stream().filter(cluster::runs).toList();
-    running.forEach(cluster::pause);
-    return running;
+    cluster.killWitness(0);
+    Snapshot.putBack(backups.resolve(name + "-witness"), cluster.witnessData(0));
+    cluster.startWitness(0);
   }
 
   private static void startAll(TestCluster cluster) {

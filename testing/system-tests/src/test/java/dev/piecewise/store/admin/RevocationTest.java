@@ -78,24 +78,28 @@ class RevocationTest {
   @Test
   void recoverTakesNoUsersFromTheWitnessOfACopy() throws Exception {
     Path original = dir.resolve("c");
-    Path spare = dir.resolve("spare");
-    try (var cluster = TestCluster.start(original, 1, 1, "--secure")) {
+    try (var cluster = TestCluster.start(original, 1, 1, "--secure");
+        var spare =
+            new SeparateWitnesses(dir.resolve("spare"), SeparateWitnesses.freeAddresses(1))) {
+      spare.useFlags("--secret-file=" + new ClusterFolder(original).secretFile().path());
+      Object[] recover = {"--accept-data-loss", "--witness", spare.startOnce().list()};
       var logins = new Logins(cluster);
       logins.acl(GRANT).succeeds();
-      cluster.terminate(0);
+      cluster.run("down").succeeds();
       Files.move(original, dir.resolve("kept"));
       DurabilityTest.copy(dir.resolve("kept"), original);
       cluster.start(0);
-      cluster.run("recover", "--accept-data-loss", "--witness", spare).succeeds();
+      cluster.run("recover", recover).succeeds();
       logins.acl("SETUSER drill on", "SETUSER drill >pw", "SETUSER drill ~* +@all").succeeds();
-      cluster.terminate(0);
-
+      cluster.killAll();
       Files.move(original, dir.resolve("drill"));
       Files.move(dir.resolve("kept"), original);
       cluster.start(0);
       cluster.awaitHealthy();
       logins.acl("DELUSER loans", "SETUSER cards on >pw").succeeds();
-      cluster.run("recover", "--accept-data-loss", "--witness", spare).succeeds();
+
+      cluster.run("recover", recover).isRefused("needs empty witnesses");
+
       assertThat(logins.admits(0, "loans", "pw")).isFalse();
       assertThat(cluster.run("acl", "users").out().lines()).containsExactly("cards", "default");
     }
@@ -127,58 +131,9 @@ class RevocationTest {
   /** Among so many members, a node that asks one at random hardly ever asks the right one. */
   @Test
   void aChangeReachesANodeThroughItsOnlyPeer() throws Exception {
-    changeUsersBehindACut(false);
-  }
-
-  /** B271. */
-  @Test
-  void soItDoesAtVersionOne() throws Exception {
-    changeUsersBehindACut(true);
-  }
-
-  /** B263. */
-  @Test
-  void atVersionOneALateGrantDoesNotUndoADeletion() throws Exception {
-    try (var cluster = TestCluster.start(dir, 3, 1, "--secure")) {
-      goBackToVersionOne(cluster);
-      var logins = new Logins(cluster);
-      logins.acl("SETUSER cards on >pw").succeeds();
-      String fence = "";
-      while (fence.isEmpty()) {
-        fence = logins.asOperator(2, "PIECEWISE ACL CHECK " + GRANT).replaceAll("[^-\\d]", "");
-      }
-      logins.acl("DELUSER loans").succeeds();
-
-      assertThat(apply(logins, "1 " + fence + " " + GRANT)).containsIgnoringCase("overtaken");
-      assertThat(apply(logins, "2 " + fence + " SETUSER fx")).containsIgnoringCase("done");
-      assertThat(cluster.run("acl", "users").out().lines())
-          .containsExactly("cards", "default", "fx");
-    }
-  }
-
-  private static String apply(Logins logins, String words) throws Exception {
-    String report;
-    do {
-      report = logins.asOperator(2, "PIECEWISE ACL APPLY " + words);
-    } while (report.matches("(?is).*pending.*"));
-    return report;
-  }
-
-  /** For a new cluster of three nodes, which has yet to store anything of a later version. */
-  static void goBackToVersionOne(TestCluster cluster) throws Exception {
-    cluster.run("down").succeeds();
-    for (int node = 0; node < 3; node++) {
-      Files.delete(cluster.data(node).resolve("cluster-version-2"));
-    }
-    cluster.run("up").succeeds();
-  }
-
-  private void changeUsersBehindACut(boolean atVersionOne) throws Exception {
     assumeTrue(Firewall.isAvailable());
     try (var cluster = TestCluster.start(dir, 1, 1, "--secure", "--coordinators=2")) {
-      if (atVersionOne) {
-        goBackToVersionOne(cluster);
-      }
+
       var logins = new Logins(cluster);
       for (int absent = 1; absent <= 200; absent++) {
         String host = "127.0.9." + absent;
@@ -200,6 +155,33 @@ class RevocationTest {
         firewall.heal();
       }
     }
+  }
+
+  /** B263. */
+  @Test
+  void aLateGrantDoesNotUndoADeletion() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1, "--secure")) {
+      var logins = new Logins(cluster);
+      logins.acl("SETUSER cards on >pw").succeeds();
+      String fence = "";
+      while (fence.isEmpty()) {
+        fence = logins.asOperator(2, "PIECEWISE ACL CHECK " + GRANT).replaceAll("[^-\\d]", "");
+      }
+      logins.acl("DELUSER loans").succeeds();
+
+      assertThat(apply(logins, "1 " + fence + " " + GRANT)).containsIgnoringCase("overtaken");
+      assertThat(apply(logins, "2 " + fence + " SETUSER fx")).containsIgnoringCase("done");
+      assertThat(cluster.run("acl", "users").out().lines())
+          .containsExactly("cards", "default", "fx");
+    }
+  }
+
+  private static String apply(Logins logins, String words) throws Exception {
+    String report;
+    do {
+      report = logins.asOperator(2, "PIECEWISE ACL APPLY " + words);
+    } while (report.matches("(?is).*pending.*"));
+    return report;
   }
 
   @Test
@@ -226,15 +208,40 @@ class RevocationTest {
   }
 
   @Test
-  void usersAreRevokedWhileTheWitnessIsAway() throws Exception {
+  void aPasswordIsReplacedInTheLeaseThatOutlastsTheWitness() throws Exception {
+    try (var cluster = TestCluster.start(dir.resolve("c"), 3, 1, "--secure")) {
+      var logins = new Logins(cluster);
+      logins.acl("SETUSER cards on >old").succeeds();
+      for (int node : List.of(0, 1, 2)) {
+        logins.logIn(node, "cards", "old").close();
+      }
+      cluster.killWitness(0);
+
+      Verb acl = logins.acl("SETUSER cards >new <old");
+
+      cluster.await(
+          "every node has replaced the password",
+          _ ->
+              IntStream.range(0, 3)
+                  .allMatch(
+                      node ->
+                          logins.admits(node, "cards", "new")
+                              && !logins.admits(node, "cards", "old")));
+      assertThat(acl.exitCode()).isEqualTo(Exit.INCONCLUSIVE);
+      assertThat(acl.err()).contains("in force", "witness");
+    }
+  }
+
+  @Test
+  void usersAreRevokedInTheLeaseThatOutlastsTheWitness() throws Exception {
     try (var cluster = TestCluster.start(dir.resolve("c"), 3, 1, "--secure")) {
       var logins = new Logins(cluster);
       logins.acl(GRANT, "SETUSER cards on >old").succeeds();
       for (int node : List.of(0, 1, 2)) {
         logins.logIn(node, "loans", "pw").close();
       }
-      Files.move(cluster.witness(), dir.resolve("away"));
-      Verb acl = logins.acl("SETUSER cards >new <old", "DELUSER loans");
+      cluster.killWitness(0);
+      Verb acl = logins.acl("DELUSER loans");
       cluster.await(
           "every node has revoked the user",
           _ -> IntStream.range(0, 3).noneMatch(node -> logins.admits(node, "loans", "pw")));
@@ -243,7 +250,7 @@ class RevocationTest {
 
       // The witness, which this node alone goes by, still has the user.
       List.of(2, 1, 0).forEach(cluster::terminate);
-      Files.move(dir.resolve("away"), cluster.witness());
+
       cluster.start(2);
       assertThat(logins.admits(2, "loans", "pw")).isFalse();
       cluster.start(0);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.checker.plant.Overlay;
 import dev.piecewise.checker.plant.Patch;
-import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +37,7 @@ class RollingUpgradeTest {
       NODES.forEach(nodes::found);
       nodes.restartAll();
       nodes.awaitAllUp();
-      assertThat(nodes.run(0, "upgrade").succeeds().out()).contains("already at version 2");
+      assertThat(nodes.run(0, "upgrade").succeeds().out()).contains("already at version 3");
 
       try (var load =
           new Background(
@@ -46,7 +46,7 @@ class RollingUpgradeTest {
         nodes.overlay(Optional.of(next));
         restart(nodes, 0, load);
         assertThat(nodes.run(1, "status").out())
-            .contains("version 2: mixed", "Release next, for versions 1 to 3, is on node 0");
+            .contains("version 3: mixed", "Release next, for versions 3 to 4, is on node 0");
         nodes.run(0, "upgrade").isRefused("until all have the same release");
 
         nodes.overlay(Optional.empty());
@@ -58,10 +58,10 @@ class RollingUpgradeTest {
           assertThat(marks(config)).noneMatch(it -> it.matches("greeted.*|.*unreadable messages"));
           restart(nodes, node, load);
         }
-        assertThat(nodes.run(1, "status").out()).contains("version 2: upgradable", "`upgrade`");
+        assertThat(nodes.run(1, "status").out()).contains("version 3: upgradable", "`upgrade`");
         assertThat(marks(config)).noneMatch(it -> it.startsWith("greeted"));
 
-        assertThat(nodes.run(1, "upgrade").succeeds().out()).contains("now at version 3");
+        assertThat(nodes.run(1, "upgrade").succeeds().out()).contains("now at version 4");
         nodes.await(
             "each has greeted each",
             () -> marks(config).stream().filter(it -> it.startsWith("greeted")).count() == 9);
@@ -79,20 +79,24 @@ class RollingUpgradeTest {
     assertThat(nodes.run(0, "upgrade").err()).contains("no answer from node 2");
     nodes.overlay(Optional.empty());
     nodes.start(2);
-    nodes.awaitRefusal(2, "is of a cluster at version 3");
+    nodes.awaitRefusal(2, "is of a cluster at version 4");
 
     Folders.erase(nodes.data(2));
     nodes.start(2);
-    nodes.awaitLog(2, "the cluster is at version 3");
-    nodes.await("status names it", () -> nodes.run(0, "status").out().contains("3: mismatch"));
-    assertThat(nodes.status().version().reason()).contains("for versions 1 to 2, is on node 2");
+    nodes.awaitLog(2, "the cluster is at version 4");
+    nodes.await(
+        "status names it",
+        () -> {
+          String status = nodes.run(0, "status").out();
+          return status.contains("4: mismatch") && status.contains("for version 3, is on node 2");
+        });
     assertThat(nodes.status().nodes().get(2).state()).isNotEqualTo(Status.Life.UP);
 
     nodes.kill(2);
     nodes.overlay(Optional.of(next));
     nodes.start(2);
     nodes.awaitAllUp();
-    assertThat(nodes.run(2, "status").out()).contains("at version 3, on release next.");
+    assertThat(nodes.run(2, "status").out()).contains("at version 4, on release next.");
   }
 
   private static void restart(SeparateNodes nodes, int node, Background load) throws Exception {
@@ -114,7 +118,7 @@ class RollingUpgradeTest {
     Path classes = Overlay.compile(patch, ROOT, dir.resolve("next")).folder();
     Files.writeString(
         classes.resolve("type-numbers.txt"),
-        Files.readString(ROOT.resolve("store/server/src/main/resources/type-numbers.txt"))
+        Files.readString(ROOT.resolve("store/node/src/main/resources/type-numbers.txt"))
             + "\n3549 dev.piecewise.store.placement.DirectoryProtocol$Greeting\n");
     return classes;
   }

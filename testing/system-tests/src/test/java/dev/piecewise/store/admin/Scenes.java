@@ -6,12 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -71,45 +70,6 @@ final class Scenes {
     Folders.writeConfig(file, sound.withTuning(slow.applyTo(sound.tuning())));
     cluster.start(node);
     Folders.writeConfig(file, sound);
-  }
-
-  /** Leaves an empty folder, as a file share does that is not mounted. */
-  static void unmount(Path witness) throws IOException {
-    Files.move(witness, unmounted(witness));
-    Files.createDirectory(witness);
-  }
-
-  /**
-   * Fails if anything was written to the mount point, but for a mark that was under way at the
-   * unmount (B506).
-   */
-  static void mount(Path witness) throws IOException {
-    Instant settled =
-        Files.readAttributes(witness, BasicFileAttributes.class)
-            .creationTime()
-            .toInstant()
-            .plusMillis(500);
-    for (Path file : filesIn(witness)) {
-      assertThat(file).hasExtension("start");
-      assertThat(Files.getLastModifiedTime(file).toInstant()).as("%s", file).isBefore(settled);
-      Files.delete(file);
-    }
-    Files.delete(witness);
-    Files.move(unmounted(witness), witness);
-  }
-
-  static Path unmounted(Path witness) {
-    return witness.resolveSibling("unmounted");
-  }
-
-  /** A listing may miss both a new file and the one that it replaces. */
-  static long latestIndexIn(Path witness) {
-    return filesIn(witness).stream()
-        .map(file -> file.getFileName().toString())
-        .filter(name -> name.endsWith(".witness"))
-        .mapToLong(name -> Long.parseLong(name, name.lastIndexOf('-') + 1, name.indexOf('.'), 10))
-        .max()
-        .orElseGet(() -> latestIndexIn(witness));
   }
 
   static List<Path> filesIn(Path folder) {

@@ -12,12 +12,12 @@ import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.PeerSockets;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.BulkLoader;
-import dev.piecewise.store.server.node.ClusterConfig.Member;
-import dev.piecewise.store.server.node.CommandFiles;
-import dev.piecewise.store.server.node.Connectivity;
-import dev.piecewise.store.server.node.OperatorToken;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.BulkLoader;
+import dev.piecewise.store.node.ClusterConfig.Member;
+import dev.piecewise.store.node.CommandFiles;
+import dev.piecewise.store.node.Connectivity;
+import dev.piecewise.store.node.OperatorToken;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -111,7 +111,16 @@ class SecretTest {
     String name = BulkLoader.nameFor("c", new CommandFiles(List.of(keys)));
     Object[] cluster = {"--cluster", name, "--shards=1", "--member=127.0.0.1:1,127.0.0.1:2"};
 
-    Verb.run("node", cluster, "--id=0", "--data", data, "--found", "--witness=none", "--load", keys)
+    Verb.run(
+            "node",
+            cluster,
+            "--id=0",
+            "--data",
+            data,
+            "--found",
+            "--witnesses=127.0.0.1:3",
+            "--load",
+            keys)
         .succeeds();
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(data)))
         .isEqualTo("rwx------");

@@ -15,7 +15,7 @@ import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Cluster;
 import dev.piecewise.store.client.Dialler;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.OperatorToken;
+import dev.piecewise.store.node.OperatorToken;
 import io.lettuce.core.SslOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;

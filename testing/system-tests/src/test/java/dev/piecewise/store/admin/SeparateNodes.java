@@ -2,14 +2,14 @@ package dev.piecewise.store.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.cli.Piecewise;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.admin.Status.Life;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.identity.RunFile;
+import dev.piecewise.store.node.ClusterConfig;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,33 +23,38 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 
-/** Nodes that are run as on separate machines: each by {@code node}, from a shared file. */
+/**
+ * Nodes that are run as on separate machines: each by {@code node}, from a shared file. Unless that
+ * names witnesses, they get one, which starts when it is first needed.
+ */
 final class SeparateNodes implements AutoCloseable {
   private final Path dir;
+  private final SeparateWitnesses witnesses;
   private ClusterConfig config;
-  private String classPath = System.getProperty("java.class.path");
+  private String classPath = LocalJvm.classPath();
   private final Map<Integer, Process> running = new HashMap<>();
 
   SeparateNodes(Path dir, ClusterConfig config) throws IOException {
     this.dir = dir;
     this.config = config;
-    Folders.writeConfig(file(), config);
-    Files.writeString(dir.resolve(WitnessShare.MARKER), "");
+    witnesses =
+        new SeparateWitnesses(
+            dir,
+            config.witnesses().isEmpty() ? SeparateWitnesses.freeAddresses(1) : config.witnesses());
+    describe(config);
   }
 
-  /** Changes the file for later starts. */
+  /** Changes the file for later starts. It keeps its witnesses, unless others are named. */
   void describe(ClusterConfig changed) throws IOException {
-    config = changed;
-    Folders.writeConfig(file(), changed);
+    config = changed.witnesses().isEmpty() ? changed.withWitnesses(witnesses.addresses()) : changed;
+    Folders.writeConfig(file(), config);
   }
 
   /**
    * Has later starts take their classes from this folder first, as another build would have them.
    */
   void overlay(Optional<Path> classes) {
-    classPath =
-        classes.map(it -> it + File.pathSeparator).orElse("")
-            + System.getProperty("java.class.path");
+    classPath = classes.map(it -> it + File.pathSeparator).orElse("") + LocalJvm.classPath();
   }
 
   private Path file() {
@@ -74,18 +79,18 @@ final class SeparateNodes implements AutoCloseable {
     return Files.readString(logFile(node));
   }
 
-  Path witness() {
-    return dir.resolve("witness");
+  /** Those that the nodes were first given. */
+  SeparateWitnesses witnesses() {
+    return witnesses;
   }
 
   void found(int node, String... flags) {
-    foundWith(witness(), node, flags).succeeds();
+    tryToFound(node, flags).succeeds();
   }
 
-  /** Takes a folder, or the word none. */
-  Verb foundWith(Object witness, int node, String... flags) {
-    Object[] self = {"--config", file(), "--id", node, "--data", data(node)};
-    return Verb.run("node", self, "--found", "--witness", witness, flags);
+  Verb tryToFound(int node, String... flags) {
+    return Verb.run(
+        "node", "--config", file(), "--id", node, "--data", data(node), "--found", flags);
   }
 
   void start(int node, String... flags) throws IOException {
@@ -104,14 +109,18 @@ final class SeparateNodes implements AutoCloseable {
   }
 
   private void spawn(int node, List<String> arguments) throws IOException {
+    witnesses.startOnce();
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("-XX:ActiveProcessorCount=2", "-Xmx512m"));
+    command.addAll(LocalJvm.optionsOf("node"));
+    command.addAll(List.of("-XX:ActiveProcessorCount=2", "-Xms256m", "-Xmx512m"));
+    command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
+    command.addAll(NodeProcess.givenOptions());
     if (Files.exists(hosts(node))) {
       command.add("-Djdk.net.hosts.file=" + hosts(node));
     }
     command.addAll(List.of("-cp", classPath));
-    command.addAll(List.of(Piecewise.class.getName(), "node", "--until-end-of-input"));
+    command.addAll(List.of(NodeMain.class.getName(), "node", "--until-end-of-input"));
     command.add("--data=" + data(node));
     command.addAll(arguments);
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
@@ -120,15 +129,15 @@ final class SeparateNodes implements AutoCloseable {
 
   /** Leaves the nodes nothing but their data folders, as if they had got new machines. */
   void replaceMachines() throws IOException {
-    try (var files = Files.newDirectoryStream(dir, ".piecewise-founding-*")) {
-      for (Path file : files) {
-        Files.delete(file);
-      }
+    for (int node : config.ids()) {
+      Files.deleteIfExists(RunFile.pathFor(data(node)));
     }
   }
 
+  /** The next start is not proved. */
   void kill(int node) {
     running.remove(node).destroyForcibly().onExit().join();
+    TestCluster.spoilProof(data(node));
   }
 
   /** Sends SIGTERM, and demands a graceful stop. */
@@ -224,6 +233,7 @@ final class SeparateNodes implements AutoCloseable {
     }
   }
 
+  /** Leaves the witnesses running. */
   void killAll() {
     List.copyOf(running.keySet()).forEach(this::kill);
   }
@@ -231,5 +241,6 @@ final class SeparateNodes implements AutoCloseable {
   @Override
   public void close() {
     killAll();
+    witnesses.close();
   }
 }

@@ -7,9 +7,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.RecoveryState;
+import dev.piecewise.store.recovery.RecoveryState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -45,7 +45,7 @@ class ShardReconciliationTest {
       cluster.awaitHealthy();
       backUpUndecidedVotes(cluster);
       try (var client = cluster.connect(0)) {
-        // Shard 0 now surely cites a write that the backup lacks.
+        // Shard 0 now surely depends on a write that the backup lacks.
         insist(client, "MSET", "a", "1", "b", "1");
       }
       long collections = votesForgotten(cluster);
@@ -183,7 +183,7 @@ class ShardReconciliationTest {
     RecoveryState.ReplicaLog best =
         new SurvivingReplicas(hosts, upperLogs(cluster)).best().orElseThrow();
     String order =
-        "PIECEWISE RECOVER FORCE 1 %d %d %d 3 4 5"
+        "PIECEWISE RECOVER RESTART 1 %d %d %d 3 4 5"
             .formatted(best.term(), best.stored(), System.currentTimeMillis() << 20);
     try (var operator = cluster.connectAsOperator(best.node())) {
       operator.call(List.of(order.split(" ")));

@@ -22,9 +22,8 @@ class SlowNodeTest {
         cluster.await(
             "it is slow, and the others lead all",
             it -> "cpu".equals(it.nodes().get(1).slow()) && it.ledBy(0) + it.ledBy(2) == 6);
+        cluster.awaitStatusText("Slow for want of CPU time", "node 1\\.");
       }
-
-      assertThat(cluster.run("status").out()).contains("Slow for want of CPU time", "node 1.");
     }
   }
 

@@ -26,7 +26,7 @@ class StatusTest {
       assertThat(cluster.run("status", "--json").out()).doesNotContain("diagnosis");
       cluster.kill(1);
       cluster.await("they are degraded", status -> status.count(Health.DEGRADED) == 2);
-      assertThat(cluster.run("status").out()).contains("Why:  Node 1 is down.");
+      cluster.awaitStatusText("Why:  Node 1 is down\\.");
 
       cluster.kill(2);
       cluster.start(2);
@@ -55,7 +55,7 @@ class StatusTest {
       cluster.run("recover", "--lost", "1,2", "--accept-data-loss").succeeds();
       cluster.await("they serve", status -> status.count(Health.DEGRADED) == 2);
       assertThat(cluster.status().nodes()).map(Status.Node::id).containsExactly(0);
-      assertThat(cluster.run("status").out()).contains("add one if there is none");
+      cluster.awaitStatusText("add one if there is none");
       try {
         cluster.run("add").succeeds();
         cluster.await(
@@ -99,10 +99,10 @@ class StatusTest {
             .map(shard -> shard.diagnosis().causes())
             .containsOnly(Map.of(ReplicaCondition.DISK_HUNG, List.of(3)));
 
-        // The node cannot store the new chart, which tells the directory too.
+        // The node cannot store the new topology, which tells the directory too.
         cluster.run("move", 0, "--to", "0,1,2").succeeds();
-        cluster.await("it is replaced", later -> later.count(Health.HEALTHY) == 4);
-        assertThat(cluster.status().heldBy(3)).isZero();
+        cluster.await(
+            "it is replaced", later -> later.count(Health.HEALTHY) == 4 && later.heldBy(3) == 0);
       } finally {
         shell("fsfreeze --unfreeze disk");
       }

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.store.admin.ForcedRecovery.Loss;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.recovery.RecoveryState.GroupHosts;
+import dev.piecewise.store.recovery.RecoveryState.OpenSplit;
+import dev.piecewise.store.recovery.RecoveryState.ReplicaLog;
 import dev.piecewise.store.replication.RecoveryHistory;
-import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
-import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
-import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -230,7 +230,9 @@ class SurvivingReplicasTest {
     assertThat(replicas.best().orElseThrow().node()).isZero();
   }
 
-  /** Shard 1 cites what shard 0 has lost, but may have been split off after an earlier loss. */
+  /**
+   * Shard 1 depends on what shard 0 has lost, but may have been split off after an earlier loss.
+   */
   @Test
   void theShardsThatMayHaveBeenSplitOffSinceALossShareIt() {
     assertThat(missedIfShardZeroHas(List.of(log(0, 1, new RecoveryPoint(0, 0, 0, 0, 0, false)))))
@@ -249,7 +251,7 @@ class SurvivingReplicasTest {
                 shard ->
                     new SurvivingReplicas(
                         new GroupHosts(shard, OLD, null),
-                        shard == 0 ? logs : shard == 1 ? List.of(citing(0)) : List.of()))
+                        shard == 0 ? logs : shard == 1 ? List.of(dependingOn(0)) : List.of()))
             .toList();
     return SurvivingReplicas.withTheMissed(shards, Map.of(1, 0, 3, 0, 2, 3, 4, 1)).stream()
         .filter(SurvivingReplicas::missed)
@@ -275,7 +277,7 @@ class SurvivingReplicasTest {
         .isFalse();
   }
 
-  private static ReplicaLog citing(int shard) {
+  private static ReplicaLog dependingOn(int shard) {
     return new ReplicaLog(
         1,
         0,

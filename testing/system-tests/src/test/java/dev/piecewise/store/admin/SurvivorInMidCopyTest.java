@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.RecoveryState;
+import dev.piecewise.store.recovery.RecoveryState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,8 +65,11 @@ class SurvivorInMidCopyTest {
 
       String said = recover(cluster, "--unfinished-copies=keep").succeeds().out();
 
-      assertThat(said).contains("some of its keys are newer than others", "UNKNOWN");
+      assertThat(said)
+          .contains(
+              "some of its keys are newer than others", "UNKNOWN", "FENCED: in slots 0-16383");
       try (Client later = cluster.connect(2)) {
+        UncertainOutcomeTest.assertUncertain(UncertainOutcomeTest.pay(later, "{a}payment"));
         assertThat(insist(later, "GET", "b")).isEqualTo(new Reply.Bulk("70"));
       }
     }

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piecewise.cli.Verb;
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.Connectivity;
-import dev.piecewise.store.server.node.TlsFiles;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.Connectivity;
+import dev.piecewise.store.node.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,15 +7,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.piecewise.audit.faults.Firewall;
 import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.cli.TestCluster;
-import dev.piecewise.cli.Verb;
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.server.node.AttemptEvidence;
-import dev.piecewise.store.server.node.AttemptEvidence.Kind;
-import dev.piecewise.store.server.node.AttemptEvidence.Sign;
-import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.recovery.AttemptEvidence;
+import dev.piecewise.store.recovery.AttemptEvidence.Kind;
+import dev.piecewise.store.recovery.AttemptEvidence.Sign;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -123,45 +123,66 @@ class UncertainOutcomeTest {
       assertHalvesStay(client);
       assertUncertain(insist(client, parted));
       assertThat(insist(client, "GET", "x")).isEqualTo(new Reply.Bulk("-30"));
+      // A transaction without an id has left nothing, so only its slots and time can be named.
+      assertThat(report.err())
+          .containsPattern(
+              "UNKNOWN: in slots 8192-\\d+ of shard 1, .* half applied.* from before 2");
     }
   }
 
-  /** B389. The payer's slots are split off, and both of the restored shards are then lost. */
+  /** B429. The followers stand still under load, so the leader's last commands never commit. */
   @Test
-  void aRestoredTransferIsListedOnceItsIdOrKeyIsLost() throws Exception {
-    Path backup = copies.resolve("backup");
-    try (var cluster = TestCluster.start(copies.resolve("original"), 3, 2);
-        Client client = cluster.connect(0)) {
-      assertThat(List.of(pay(client, KEPT_ID), pay(client, LOST_ID))).containsOnly(COMMITTED);
-      assertThat(insist(client, "TXN", "{a}declined", "ADDMIN", "b", "-1", "0"))
-          .isNotEqualTo(COMMITTED);
-      cluster.run("backup", "--to", backup).succeeds();
-    }
-    Verb.run("restore", "--from", backup, "--dir", dir, "--nodes", 5).succeeds();
-    try (var cluster = TestCluster.resume(dir, "--no-balance", "--repair-after=3600")) {
-      int child =
-          cluster
-              .run("split", 0, "--at", Slots.of(Bytes.of("b")), "--timeout=1m", "--json")
-              .succeeds()
-              .json()
-              .get("child")
-              .asInt();
-      cluster.run("move", child, "--to", "0,1,2").succeeds();
-      cluster.run("move", 0, "--to", "3,4,2").succeeds();
-      cluster.run("move", 1, "--to", "3,4,2").succeeds();
-      cluster.awaitErasures();
-      cluster.awaitHealthy();
-      List.of(2, 3, 4).forEach(cluster::kill);
-
-      var report = cluster.run("recover", "--lost", "2,3,4", "--accept-data-loss", "--json");
-
-      try (Client client = cluster.connect(0)) {
-        assertUncertain(pay(client, LOST_ID));
-        assertUncertain(pay(client, KEPT_ID));
-        assertThat(insist(client, "GET", "b")).isEqualTo(new Reply.Bulk("-60"));
+  void aWriteWithinAShardThatNeverCommittedIsUncertain() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1, "--repair-after=3600");
+        var threads = Executors.newCachedThreadPool()) {
+      int leader = cluster.awaitLeader(0);
+      List<Integer> lost = Stream.of(0, 1, 2).filter(it -> it != leader).toList();
+      var confirmed = new AtomicInteger();
+      var unconfirmed = new ArrayList<Future<String>>();
+      for (String payer : List.of("a", "b", "c", "d")) {
+        unconfirmed.add(
+            threads.submit(
+                () -> {
+                  try (Client client = cluster.connect(leader)) {
+                    insist(client, "TXN", payer + 0, "ADD", payer, "1");
+                    int number = 1;
+                    while (client
+                        .call("TXN", payer + number, "ADD", payer, "1")
+                        .equals(COMMITTED)) {
+                      confirmed.incrementAndGet();
+                      number++;
+                    }
+                    return payer + number;
+                  }
+                }));
       }
-      assertThat(report.succeeds().json().get("at_risk").findValuesAsText("id"))
-          .containsExactlyInAnyOrder(KEPT_ID, LOST_ID);
+      cluster.await("they have paid", _ -> confirmed.get() > 200);
+      lost.forEach(cluster::pause);
+      var ids = new ArrayList<String>();
+      for (Future<String> id : unconfirmed) {
+        ids.add(id.get());
+      }
+      cluster.killAll();
+      cluster.start(leader);
+
+      var report =
+          cluster.run(
+              "recover",
+              "--lost",
+              lost.getFirst() + "," + lost.getLast(),
+              "--accept-data-loss",
+              "--json");
+
+      List<String> listed = report.succeeds().json().get("at_risk").findValuesAsText("id");
+      assertThat(listed).containsAnyElementsOf(ids).hasSizeLessThanOrEqualTo(2 * ids.size());
+      try (Client client = cluster.connect(leader)) {
+        for (String id : listed) {
+          assertUncertain(insist(client, "TXN.STATUS", id));
+        }
+        for (String id : ids) {
+          assertThat(insist(client, "TXN.STATUS", id)).as(id).isNotEqualTo(COMMITTED);
+        }
+      }
     }
   }
 
@@ -182,7 +203,7 @@ class UncertainOutcomeTest {
         assertThat(++round).as("tries to reach the leader before it steps down").isLessThan(6);
         firewall.heal();
         cluster.awaitHealthy();
-        leader = cluster.status().shards().get(1).leader();
+        leader = cluster.awaitLeader(1);
         keys = List.of("{a}" + round, "{b}" + round, "{a}set" + round, "{b}set" + round);
       } while (!logsWhileCutOff(cluster, firewall, leader, keys));
       cluster.kill(leader);
@@ -278,11 +299,11 @@ class UncertainOutcomeTest {
         .isEqualTo(new Reply.Sequence(List.of(new Reply.Nil(), new Reply.Bulk("40"))));
   }
 
-  private static Reply pay(Client client, String id) throws IOException {
+  static Reply pay(Client client, String id) throws IOException {
     return insist(client, "TXN", id, "ADD", "b", "-30", "ADD", "a", "30");
   }
 
-  private static void assertUncertain(Reply reply) {
+  static void assertUncertain(Reply reply) {
     assertThat(reply)
         .isInstanceOfSatisfying(
             Reply.Failure.class, it -> assertThat(it.text()).startsWith("UNCERTAIN "));

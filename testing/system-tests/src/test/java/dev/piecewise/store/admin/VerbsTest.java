@@ -33,7 +33,7 @@ class VerbsTest {
               "directory_leader",
               "directory_replicas",
               "directory_state",
-              "witness",
+              "witnesses",
               "version",
               "in_doubt",
               "orphaned",
@@ -92,7 +92,7 @@ class VerbsTest {
   void downKeepsTheDataAndUpResumesIt() throws Exception {
     try (var cluster = TestCluster.start(dir, 3, 4)) {
       try (var client = cluster.connect(0)) {
-        client.call("SET", "kept", "yes");
+        PlacementTest.insist(client, "SET", "kept", "yes");
       }
       var pids = cluster.status().nodes().stream().map(Status.Node::pid).toList();
       cluster.run("up").succeeds();
@@ -111,7 +111,7 @@ class VerbsTest {
       cluster.run("up", "--allow-flush").succeeds();
       try (var client = cluster.connect(2)) {
         assertThat(client.call("GET", "kept")).isEqualTo(new Reply.Bulk("yes"));
-        assertThat(client.call("FLUSHALL")).isEqualTo(new Reply.Status("OK"));
+        assertThat(PlacementTest.insist(client, "FLUSHALL")).isEqualTo(new Reply.Status("OK"));
       }
     }
   }

@@ -5,12 +5,12 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.store.admin.ClusterSnapshot;
-import dev.piecewise.store.server.monitor.Monitor;
-import dev.piecewise.store.server.monitor.NodeSample;
-import dev.piecewise.store.server.monitor.Readiness;
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.StoreNode;
+import dev.piecewise.store.frontend.monitor.Monitor;
+import dev.piecewise.store.frontend.monitor.Readiness;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.node.StoreNode;
+import dev.piecewise.store.node.monitor.NodeSample;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
@@ -56,6 +57,10 @@ public final class HttpEndpoints {
     routes.put("/health", endpoints::health);
     routes.put("/ready", endpoints::ready);
     routes.put("/metrics", () -> Metrics.of(endpoints.node.get()));
+    serve(address, routes);
+  }
+
+  static void serve(Address address, Map<String, Supplier<Response>> routes) {
     try {
       listen(address.resolve(), routes);
     } catch (IOException failure) {
@@ -82,7 +87,8 @@ public final class HttpEndpoints {
       Supplier<Response> route = routes.get(exchange.getRequestURI().getPath());
       Response response;
       if (route == null) {
-        response = Response.text(404, "there are /, /status.json, /metrics, /health and /ready");
+        response =
+            Response.text(404, "there are " + String.join(", ", new TreeSet<>(routes.keySet())));
       } else if (head || exchange.getRequestMethod().equals("GET")) {
         response = route.get();
       } else {
@@ -105,7 +111,7 @@ public final class HttpEndpoints {
   /** Only what is wrong with this node itself. A restart would not bring its peers back. */
   private Response health() {
     Optional<Monitor> monitor = node.get().map(StoreNode::monitor);
-    Optional<NodeSample> sample = monitor.flatMap(Monitor::sample);
+    Optional<NodeSample> sample = monitor.flatMap(NodeSample::latestOf);
     if (monitor.isPresent() && monitor.get().readiness() == Readiness.STOPPED) {
       return Response.text(503, Readiness.STOPPED.text());
     } else if (sample.isPresent() && sample.get().report().diskHung()) {

@@ -1,13 +1,18 @@
 package dev.piecewise.store.admin.http;
 
-import dev.piecewise.store.server.monitor.CommandStats;
-import dev.piecewise.store.server.monitor.LatencyHistogram;
-import dev.piecewise.store.server.monitor.Monitor;
-import dev.piecewise.store.server.monitor.NodeSample;
-import dev.piecewise.store.server.monitor.Readiness;
-import dev.piecewise.store.server.node.NodeReport;
-import dev.piecewise.store.server.node.ResourceUsage;
-import dev.piecewise.store.server.node.StoreNode;
+import dev.piecewise.runtime.net.tls.Tls;
+import dev.piecewise.store.coordinator.Coordinator;
+import dev.piecewise.store.frontend.monitor.CommandStats;
+import dev.piecewise.store.frontend.monitor.LatencyHistogram;
+import dev.piecewise.store.frontend.monitor.Monitor;
+import dev.piecewise.store.frontend.monitor.Readiness;
+import dev.piecewise.store.frontend.monitor.ResourceUsage;
+import dev.piecewise.store.identity.quorum.WitnessProtocol.Inspected;
+import dev.piecewise.store.node.DiskReport.WitnessContact;
+import dev.piecewise.store.node.FaultReport;
+import dev.piecewise.store.node.NodeReport;
+import dev.piecewise.store.node.StoreNode;
+import dev.piecewise.store.node.monitor.NodeSample;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -24,12 +29,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** One scrape. Prometheus's library is loaded only for the first, so it adds nothing to a start. */
@@ -47,9 +51,42 @@ final class Metrics {
         "Whether the node reaches any shard's leader.",
         node.filter(it -> it.monitor().readiness() == Readiness.READY).isPresent() ? 1 : 0);
     node.ifPresent(metrics::node);
+    return metrics.response();
+  }
+
+  /** It has not been inspected if its disk hangs. */
+  static Response ofWitness(Optional<Inspected> inspected, int connections, Optional<Tls> tls) {
+    var metrics = new Metrics();
+    metrics.jvm();
+    metrics.gauge(
+        "piecewise_disk_hung",
+        "Whether a write has been waiting for seconds.",
+        inspected.isEmpty() ? 1 : 0);
+    metrics.gauge("piecewise_witness_connections", "Open connections.", connections);
+    inspected.ifPresent(
+        it -> {
+          metrics.gauge(
+              "piecewise_witness_empty",
+              "Whether the witness belongs to no cluster.",
+              it.table().isEmpty() ? 1 : 0);
+          metrics.gauge(
+              "piecewise_witness_nodes_heard",
+              "Nodes whose lease it has renewed within 12 s.",
+              it.heard().size());
+        });
+    metrics.gauge(
+        "piecewise_certificate_expiry_seconds",
+        "When the first of its certificates expires, in Unix time. Without TLS, never.",
+        tls.map(it -> it.firstToExpire().getNotAfter().toInstant())
+            .orElse(Instant.MAX)
+            .getEpochSecond());
+    return metrics.response();
+  }
+
+  private Response response() {
     var text = new ByteArrayOutputStream();
     try {
-      PrometheusTextFormatWriter.create().write(text, metrics.all.build());
+      PrometheusTextFormatWriter.create().write(text, all.build());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -65,9 +102,9 @@ final class Metrics {
         "piecewise_log_sync_duration_seconds",
         "Time to write and sync a block of the log.",
         Map.of(Labels.EMPTY, monitor.logSyncs()));
-    monitor.sample().ifPresent(this::replicas);
-    monitor.sample().map(NodeSample::report).ifPresent(this::resources);
-    monitor.sample().filter(_ -> monitor.isOpenToAll()).ifPresent(this::keys);
+    NodeSample.latestOf(monitor).ifPresent(this::replicas);
+    NodeSample.latestOf(monitor).map(NodeSample::report).ifPresent(this::resources);
+    NodeSample.latestOf(monitor).filter(_ -> monitor.isOpenToAll()).ifPresent(this::keys);
   }
 
   private void keys(NodeSample sample) {
@@ -97,9 +134,16 @@ final class Metrics {
     SortedMap<String, Long> errors = stats.errors();
     List.of("REFUSED", "TRYAGAIN", "INDOUBT").forEach(code -> errors.putIfAbsent(code, 0L));
     counters("piecewise_errors", "Error replies, by their first word.", "code", errors);
-    var outcomes = new TreeMap<>(Map.of("committed", 0L, "declined", 0L));
-    stats.outcomes().forEach((word, count) -> outcomes.put(word.toLowerCase(Locale.ROOT), count));
-    counters("piecewise_transactions", "Replies to TXN, resends included.", "outcome", outcomes);
+  }
+
+  private void transactions(Map<String, Long> marks) {
+    counters(
+        "piecewise_transactions",
+        "Outcomes of TXN that this node's attempts put on record. A resend is not counted again.",
+        "outcome",
+        Map.of(
+            "committed", marks.getOrDefault(Coordinator.COMMITTED, 0L),
+            "declined", marks.getOrDefault(Coordinator.DECLINED, 0L)));
   }
 
   private void replicas(NodeSample sample) {
@@ -134,6 +178,19 @@ final class Metrics {
         "piecewise_peers_unreachable",
         "Peers that the node failed to reach at its last attempt.",
         sample.unreachable().size());
+    gauge(
+        "piecewise_links_broken",
+        "Peers that the node reaches only through a third node.",
+        report.faults().brokenLinks().size());
+    List<WitnessContact> witnesses = report.disk().witnesses();
+    gauge(
+        "piecewise_witnesses_unreachable",
+        "Witnesses that have not answered the node lately.",
+        witnesses.stream().filter(it -> !it.isAnswering()).count());
+    gauge(
+        "piecewise_lease_held",
+        "Whether the witnesses let the node serve.",
+        report.disk().hasLease() ? 1 : 0);
     gauge("piecewise_topology_epoch", "The version of the node's topology.", report.epoch());
     counter(
         "piecewise_elections_won",
@@ -144,6 +201,7 @@ final class Metrics {
         "Named branches that the node's machines took. Names may change with any release.",
         "event",
         report.marks());
+    transactions(report.marks());
   }
 
   private void resources(NodeReport report) {
@@ -152,6 +210,20 @@ final class Metrics {
         "piecewise_disk_hung",
         "Whether a write has been waiting for seconds.",
         report.diskHung() ? 1 : 0);
+    gauge(
+        "piecewise_node_slow",
+        "1 if the node is so much slower than its peers that it hands its leads over.",
+        report.faults().slowness() != null ? 1 : 0);
+    FaultReport.Space space = report.faults().space();
+    gauge("piecewise_disk_full", "1 if the node's disk is nearly full.", space.diskFull() ? 1 : 0);
+    gauge(
+        "piecewise_shards_full",
+        "Shards for which the node refuses writes that add data.",
+        space.fullSlots().ranges().size());
+    gauge(
+        "piecewise_shards_awaiting_room",
+        "Shards whose repair or drain waits for disk space, if the node leads the directory.",
+        space.awaitingRoom().size());
     if (!report.diskHung()) {
       var folder = new File(report.data());
       gauge(
@@ -178,7 +250,7 @@ final class Metrics {
         "piecewise_heap_used_bytes",
         "Heap in use, garbage included.",
         jvm.totalMemory() - jvm.freeMemory());
-    gauge("piecewise_heap_limit_bytes", "The most heap that the node may use.", jvm.maxMemory());
+    gauge("piecewise_heap_limit_bytes", "The most heap that the process may use.", jvm.maxMemory());
     counters(
         "piecewise_gc_seconds",
         "Time spent collecting garbage.",

@@ -1,7 +1,7 @@
 package dev.piecewise.store.admin.http;
 
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.admin.Status;
-import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -45,7 +45,7 @@ function drawVerdict() {
 function drawFacts() {
   byId("facts").textContent = [
     `Directory: ${cluster.directory_state}, on nodes ${cluster.directory_replicas.join(", ")}, leader ${cluster.directory_leader ?? "none"}`,
-    `Witness: ${cluster.witness.folder ?? "none"}`,
+    `Witnesses: ${cluster.witnesses.map((it) => `${it.address} (${it.state})`).join(", ")}`,
     `Votes in doubt: ${cluster.in_doubt}`,
   ].join(" · ");
 }
@@ -74,7 +74,7 @@ function drawProblems() {
     const rest = groups.slice(MOST_PROBLEMS).flat().length;
     problems.push(element("p", "", `And ${counted(rest, "more shard")}. Point at a shard's state below for its cause.`));
   }
-  if (cluster.witness.reason) problems.push(problem("degraded", "The witness.", cluster.witness));
+  if (cluster.witness_problem) problems.push(problem("degraded", "The witnesses.", cluster.witness_problem));
   byId("problems").replaceChildren(...problems);
 }
 

@@ -4,6 +4,11 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.ops.Expiry;
+import dev.piecewise.store.contracts.ops.StreamEntry;
+import dev.piecewise.store.contracts.ops.StreamHead;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.IdFence;
 import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.contracts.shard.SlotRange;
@@ -35,6 +40,13 @@ public final class Backup {
   /** The ticks that last for at least this time. */
   public static int ticksIn(Duration time) {
     return Math.clamp(Math.ceilDiv(time.toSeconds(), LEASE_TICK.toSeconds()), 1, Integer.MAX_VALUE);
+  }
+
+  /** Empty if the key is absent. It must be no outline. */
+  public static Optional<Content> contentOf(VersionedValue cell) {
+    return cell.isStream()
+        ? Optional.of(new Head(cell.stream()))
+        : cell.value().map(it -> new Value(it, cell.expiry()));
   }
 
   /** The address of a shard's replica on a node. */
@@ -103,6 +115,19 @@ public final class Backup {
    */
   public record ReadPage(Section section, long cursor, int rows, int bytes) implements Query {}
 
+  /**
+   * Asks for the entries of the streams with these cursors, which are in one slot; answered by
+   * {@link Entries}.
+   *
+   * @param after empty, or from the last answer
+   */
+  public record ReadEntries(long firstCursor, long lastCursor, Bytes after, int rows, int bytes)
+      implements Query {
+    public ReadEntries after(Bytes place) {
+      return new ReadEntries(firstCursor, lastCursor, place, rows, bytes);
+    }
+  }
+
   /** The two kinds of rows that a backup has. */
   public enum Section {
     KEYS,
@@ -155,22 +180,59 @@ public final class Backup {
    *
    * @param sequence a row that is not listed was absent after this batch
    * @param expiredBelowMillis above the deadline of every id that the shard has forgotten
+   * @param closed those of its {@link IdFence}. An outcome that the fence covers is listed as
+   *     uncertain
    */
-  public record Page(long next, long sequence, List<Row> rows, long expiredBelowMillis)
+  public record Page(
+      long next,
+      long sequence,
+      List<Row> rows,
+      long expiredBelowMillis,
+      List<IdFence.Closed> closed)
       implements Answer {
     public Page {
       rows = List.copyOf(rows);
+      closed = List.copyOf(closed);
     }
   }
 
   /** A key or an id as it was after the batch {@code sequence}; empty if it was absent. */
   public record Row(long cursor, Bytes name, long sequence, Optional<Content> content) {}
 
+  /**
+   * Entries in the order of their streams' cursors. Some may be left over, and count in no head.
+   *
+   * @param last where the next answer goes on; empty if there are no more
+   */
+  public record Entries(List<EntryRow> rows, Bytes last) implements Answer {
+    public Entries {
+      rows = List.copyOf(rows);
+    }
+  }
+
+  /** {@code created} is as in the stream's {@link StreamHead}. */
+  public record EntryRow(long cursor, Bytes stream, long created, StreamEntry entry) {}
+
   /** What a backup keeps under a name. */
   public sealed interface Content {}
 
   /** That of a key. */
-  public record Value(Bytes bytes) implements Content {}
+  public record Value(Bytes bytes, Optional<Expiry> expiry) implements Content {
+    public Value(Bytes bytes) {
+      this(bytes, Optional.empty());
+    }
+
+    /** As if it had been set once. */
+    public VersionedValue cell() {
+      return new VersionedValue(Optional.of(bytes), 1, 0, expiry);
+    }
+  }
+
+  /** That of a key which holds a stream. */
+  public record Head(StreamHead head) implements Content {}
+
+  /** Beside a {@link Head}, and under its name: one for each of its entries. */
+  public record Entry(StreamEntry entry) implements Content {}
 
   /** That of an id. */
   public record Outcome(RecordedOutcome outcome) implements Content {}

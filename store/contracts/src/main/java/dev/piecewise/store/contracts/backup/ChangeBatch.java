@@ -1,6 +1,7 @@
 package dev.piecewise.store.contracts.backup;
 
 import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.ops.StreamEntry;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import java.util.List;
@@ -50,6 +51,7 @@ public record ChangeBatch(
    * @param omitted how many steps of this part a split has left to other shards
    * @param number which part it is, from 0
    * @param delayMillis from the beginning of its batch
+   * @param stamps one for each entry that the part has added to a stream, in order
    */
   public record Commit(
       Subtransaction part,
@@ -57,7 +59,12 @@ public record ChangeBatch(
       int parts,
       int omitted,
       int number,
-      long delayMillis) {
+      long delayMillis,
+      List<StreamEntry.Stamp> stamps) {
+    public Commit {
+      stamps = List.copyOf(stamps);
+    }
+
     /** A part's operations and claim. */
     public static int stepsOf(Subtransaction part) {
       return part.ops().size() + (part.claim().isPresent() ? 1 : 0);
@@ -68,7 +75,7 @@ public record ChangeBatch(
     }
 
     public Commit delayedBy(long millis) {
-      return new Commit(part, attempt, parts, omitted, number, millis);
+      return new Commit(part, attempt, parts, omitted, number, millis, stamps);
     }
   }
 }

@@ -12,10 +12,11 @@ import java.util.List;
  * <p>A <em>position</em> counts committed commands, from 1. Every replica applies the same command
  * at the same position.
  *
- * <p>A <em>reign</em> lasts from a {@link BecameLeader} to the next {@link BecameFollower}. Its
- * number is local: it counts this replica's reigns since the node started, from 1. A replica may be
- * deposed long before it says so, even before its {@code Lead} arrives; only {@link Apply} and
- * {@link LeadershipConfirmed} prove anything. Requests that name a reign which is over are dropped.
+ * <p>A <em>leadership</em> lasts from a {@link BecameLeader} to the next {@link BecameFollower}.
+ * Its number is local: it counts this replica's leaderships since the node started, from 1. A
+ * replica may be deposed long before it says so, even before its {@code Lead} arrives; only {@link
+ * Apply} and {@link LeadershipConfirmed} prove anything. Requests that name a leadership which is
+ * over are dropped.
  *
  * <p>The log stays available while a majority of its members is up and has caught up since it last
  * started, or while all are up and {@link ListedInTopology}. It stays correct while at most one
@@ -50,8 +51,8 @@ public final class Log {
   }
 
   /**
-   * A command whose stamp differs from that of every command of another reign. Two logs with one
-   * stamp at a position therefore agree up to there.
+   * A command whose stamp differs from that of every command of another leadership. Two logs with
+   * one stamp at a position therefore agree up to there.
    */
   public interface Stamped {
     long stamp();
@@ -59,7 +60,7 @@ public final class Log {
 
   /** A command that depends on what other logs have committed. */
   public interface HasDependencies {
-    List<LogDependency> cited();
+    List<LogDependency> dependencies();
   }
 
   /**
@@ -89,13 +90,17 @@ public final class Log {
   }
 
   /**
-   * Offers a command, which may be any value. Some prefix of a reign's proposals commits, in order
-   * and with nothing between them. That may happen after the reign is over, or after a crash.
+   * Offers a command, which may be any value. Some prefix of a leadership's proposals commits, in
+   * order and with nothing between them. That may happen after the leadership is over, or after a
+   * crash.
    */
-  public record Propose(long reign, Object command) implements Request {}
+  public record Propose(long leadership, Object command) implements Request {}
 
-  /** Asks whether this reign is still the newest. Within a reign, ids rise and are above 0. */
-  public record ConfirmLeadership(long reign, long id) implements Request {}
+  /**
+   * Asks whether this leadership is still the newest. Within a leadership, ids rise and are above
+   * 0.
+   */
+  public record ConfirmLeadership(long leadership, long id) implements Request {}
 
   /**
    * The client has handled an {@link Apply}. A replica that is catching up waits for these, so that
@@ -111,12 +116,13 @@ public final class Log {
 
   /**
    * Asks that these nodes be the members. Each must run a replica of this name, on an empty disk if
-   * it is new. A later request replaces this one. If the reign ends first, the change may or may
-   * not happen: ask the next leader.
+   * it is new. A later request replaces this one. If the leadership ends first, the change may or
+   * may not happen: ask the next leader.
    *
    * @param epoch names the change, and is logged with it: see {@link ListedInTopology}
    */
-  public record ChangeMembers(long reign, List<Integer> members, long epoch) implements Request {
+  public record ChangeMembers(long leadership, List<Integer> members, long epoch)
+      implements Request {
     public ChangeMembers {
       members = List.copyOf(members);
     }
@@ -124,9 +130,9 @@ public final class Log {
 
   /**
    * Advice, which is not answered: whether to put off handing the lead back to the preferred
-   * member. It lapses with the reign, and once a {@link ChangeMembers} is answered.
+   * member. It lapses with the leadership, and once a {@link ChangeMembers} is answered.
    */
-  public record KeepLeadership(long reign, boolean keep) implements Request {}
+  public record KeepLeadership(long leadership, boolean keep) implements Request {}
 
   /**
    * Advice, which is not answered: the client has sent a piece of its state to one that was told to
@@ -136,7 +142,7 @@ public final class Log {
    * @param from is empty for the first piece of a copy, and rises with each that follows
    * @param position that of the client when it cut the piece
    */
-  public record SnapshotChunkSent(long reign, int copier, Bytes from, long position)
+  public record SnapshotChunkSent(long leadership, int copier, Bytes from, long position)
       implements Request {}
 
   /**
@@ -152,7 +158,7 @@ public final class Log {
   /**
    * From the owner, after each start and whenever its contents change: a topology that is no older
    * than this start lists the replica. Until then it may be a former member on an old disk, whose
-   * fellows are the same, so it counts towards no quorum unless a leader has brought it up to date.
+   * peers are the same, so it counts towards no quorum unless a leader has brought it up to date.
    *
    * @param membersEpoch that of the last {@link ChangeMembers} which is known to have been
    *     answered. A log from before it is obsolete
@@ -174,7 +180,7 @@ public final class Log {
   /**
    * From the owner, again and again: these nodes are to be the members, so a leader should bring
    * them up to date. Each must run a replica of this name. None gets a vote by this. It lapses with
-   * the reign, and with a later change of members. A leader answers {@link CaughtUp} once that
+   * the leadership, and with a later change of members. A leader answers {@link CaughtUp} once that
    * change could begin.
    *
    * @param epoch below that of the {@link ChangeMembers} which is to follow
@@ -198,6 +204,30 @@ public final class Log {
   public record DiskInDoubt(boolean isInDoubt) implements Request {}
 
   /**
+   * From its node, which repeats any but {@link Fitness#FIT} each second. A replica starts as fit.
+   */
+  public record SetFitness(Fitness fitness) implements Request {}
+
+  /**
+   * From the owner, once in each start: since this start of the node, its disk has lost nothing
+   * that was synced, and no other has stood in for it. So a replica that was trusted under the same
+   * word is trusted again. One that is never told this is a suspect at each start.
+   *
+   * @param start compare it only for equality
+   */
+  public record TrustSince(long start) implements Request {}
+
+  /**
+   * From the owner, after {@link TrustSince}: an operator says the same of all earlier starts. Only
+   * a replica that would otherwise wait for one of these nodes takes that word.
+   */
+  public record DiskVouched(List<Integer> absent) implements Request {
+    public DiskVouched {
+      absent = List.copyOf(absent);
+    }
+  }
+
+  /**
    * From the owner, once the log does not need this replica. It says {@link Closing}, waits for
    * {@link Closed}, erases its entries, says {@link Erased} and stops. So nothing of this life is
    * left on a local link when the name is used again.
@@ -215,8 +245,8 @@ public final class Log {
    *
    * @param highest at least the highest term, index or position that any member has reported
    * @param salvage no client holds the commands that the best log has forgotten, so no leader will
-   *     ever reign. The request is then heeded unless this replica reigns, and a client with a gap
-   *     before its log keeps just what it has
+   *     ever leadership. The request is then heeded unless this replica leaderships, and a client
+   *     with a gap before its log keeps just what it has
    */
   public record ForceRestart(List<Integer> members, long highest, boolean salvage)
       implements Request {
@@ -239,10 +269,10 @@ public final class Log {
       implements Request, DependencyMessage {}
 
   /** From the owner: a member of each of these shards holds the place, or most are silent. */
-  public record DependenciesVerified(List<LogDependency> cited)
+  public record DependenciesVerified(List<LogDependency> dependencies)
       implements Request, DependencyMessage {
     public DependenciesVerified {
-      cited = List.copyOf(cited);
+      dependencies = List.copyOf(dependencies);
     }
   }
 
@@ -322,13 +352,13 @@ public final class Log {
   public record HeldPosition(LogDependency place, int node) implements ToOwner, DependencyMessage {}
 
   /**
-   * The replica cannot be elected until the logs that it cites have corroborated these. It says so
-   * once, and again only if they change.
+   * The replica cannot be elected until the logs that it depends on have corroborated these. It
+   * says so once, and again only if they change.
    */
-  public record DependenciesUnverified(List<LogDependency> cited)
+  public record DependenciesUnverified(List<LogDependency> dependencies)
       implements ToOwner, DependencyMessage {
     public DependenciesUnverified {
-      cited = List.copyOf(cited);
+      dependencies = List.copyOf(dependencies);
     }
   }
 
@@ -350,17 +380,17 @@ public final class Log {
   }
 
   /**
-   * The answer to {@link RollbackCheck}: the shards that lack what this replica cites.
+   * The answer to {@link RollbackCheck}: the shards that lack what this replica depends on.
    *
    * @param trusted false if it has restarted on a disk that may be of an abandoned history
-   * @param reigning whether its client leads in this term
+   * @param leading whether its client leads in this term
    * @param excused demoted members that need not answer, since this replica has every commit
    */
   public record RollbackCheckReply(
       List<Integer> shards,
       boolean trusted,
       long term,
-      boolean reigning,
+      boolean leading,
       int node,
       long round,
       List<Integer> excused)
@@ -375,28 +405,32 @@ public final class Log {
   public sealed interface Notice {}
 
   /**
-   * The next committed command. During a reign these are that reign's own proposals, in order: a
-   * {@link BecameFollower} comes before any other.
+   * The next committed command. During a leadership these are that leadership's own proposals, in
+   * order: a {@link BecameFollower} comes before any other.
    */
   public record Apply(long position, Object command) implements Notice {}
 
-  /** A reign begins. If it ever commits or confirms anything, all earlier commands were applied. */
-  public record BecameLeader(long reign, LeadershipStart start) implements Notice {}
+  /**
+   * A leadership begins. If it ever commits or confirms anything, all earlier commands were
+   * applied.
+   */
+  public record BecameLeader(long leadership, LeadershipStart start) implements Notice {}
 
   /**
-   * Ends the reign, if there is one. {@code leader} is a hint: another node, or {@link #NOBODY}.
+   * Ends the leadership, if there is one. {@code leader} is a hint: another node, or {@link
+   * #NOBODY}.
    */
   public record BecameFollower(int leader) implements Notice {}
 
   /**
-   * Answers every {@link ConfirmLeadership} of this reign up to {@code id}: when the replica took
-   * that request, no later reign had applied or confirmed anything, anywhere.
+   * Answers every {@link ConfirmLeadership} of this leadership up to {@code id}: when the replica
+   * took that request, no later leadership had applied or confirmed anything, anywhere.
    */
-  public record LeadershipConfirmed(long reign, long id) implements Notice {}
+  public record LeadershipConfirmed(long leadership, long id) implements Notice {}
 
   /**
    * The next commands are forgotten, so the client should copy the state of the client on node
-   * {@code from}, at position {@code atLeast} or later. Never sent during a reign.
+   * {@code from}, at position {@code atLeast} or later. Never sent during a leadership.
    *
    * <p>The client answers with one {@link Open}. The source may be dead or behind, so the client
    * must be able to give up: it opens where it was, and is told again whom to ask.
@@ -412,8 +446,11 @@ public final class Log {
   /** The replica's last notice, which may come at any time. Answered by {@link Closed}. */
   public record Closing() implements Notice {}
 
-  /** Answers this reign's latest {@link ChangeMembers}. The log no longer needs any other node. */
-  public record MembersChanged(long reign, List<Integer> members, long epoch) implements Notice {
+  /**
+   * Answers this leadership's latest {@link ChangeMembers}. The log no longer needs any other node.
+   */
+  public record MembersChanged(long leadership, List<Integer> members, long epoch)
+      implements Notice {
     public MembersChanged {
       members = List.copyOf(members);
     }

@@ -4,9 +4,9 @@ import java.util.List;
 
 /**
  * A committed place in a shard's log, on which a command of another log depends. A log does not go
- * on from disks alone until a member of each shard that it cites has been heard to hold that place.
- * Nor does it while a log that has kept running cites a place which it lacks. So disks that went
- * back to different moments cannot serve half of a transaction.
+ * on from disks alone until a member of each shard that it depends on has been heard to hold that
+ * place. Nor does it while a log that has kept running depends on a place which it lacks. So disks
+ * that went back to different moments cannot serve half of a transaction.
  *
  * @param originIndex the index of the last {@link RecoveryPoint} before that place
  * @param originName that origin's incarnation

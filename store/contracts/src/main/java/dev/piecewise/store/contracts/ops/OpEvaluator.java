@@ -116,29 +116,59 @@ public final class OpEvaluator {
   public static Step apply(Op op, VersionedValue versionedValue) {
     Require.that(
         !versionedValue.isOutline() || !examines(op), "a value is fetched before it is examined");
+    if (versionedValue.isStream() && Streams.needsString(op)) {
+      return new Failed(OpFailure.WRONG_TYPE);
+    }
+    if (versionedValue.isHold() && Expiries.needsNoHold(op)) {
+      return new Failed(OpFailure.IS_A_HOLD);
+    }
     boolean present = versionedValue.isPresent();
     return switch (op) {
       case Op.Get _ -> new Held(versionedValue, new OpResult.Value(versionedValue.value()));
+      case Op.GetOrNull _ ->
+          new Held(
+              versionedValue,
+              new OpResult.Value(
+                  versionedValue.isStream() ? Optional.empty() : versionedValue.value()));
+      case Op.TypeOf _ -> counted(versionedValue, KeyType.of(versionedValue).ordinal());
       case Op.GetRange range -> new PatchedValue(versionedValue).range(range);
       case Op.Exists _ -> counted(versionedValue, present ? 1 : 0);
       case Op.Length _ -> counted(versionedValue, versionedValue.length());
       case Op.Version _ -> counted(versionedValue, versionedValue.version());
-      case Op.Set set -> new Held(versionedValue.holding(set.value()), OpResult.DONE);
+      case Op.Set set -> new Held(versionedValue.replacedBy(set.value()), OpResult.DONE);
       case Op.SetIfAbsent set ->
-          present ? counted(versionedValue, 0) : counted(versionedValue.holding(set.value()), 1);
+          present ? counted(versionedValue, 0) : counted(versionedValue.replacedBy(set.value()), 1);
       case Op.SetIfPresent set ->
-          present ? counted(versionedValue.holding(set.value()), 1) : counted(versionedValue, 0);
-      case Op.Delete _ ->
+          present ? counted(versionedValue.replacedBy(set.value()), 1) : counted(versionedValue, 0);
+      case Op.Delete _, Op.Erase _ ->
           present ? counted(versionedValue.emptied(), 1) : counted(versionedValue, 0);
       case Op.Append _, Op.SetRange _ -> patch(versionedValue, op);
       case Op.IncrementFloat increment -> addFloat(versionedValue, increment.delta());
       case Op.Increment increment -> add(versionedValue, increment.delta(), Long.MIN_VALUE, true);
       case Op.Add add -> add(versionedValue, add.delta(), add.floor(), false);
-      case Op.IfEquals test ->
-          check(versionedValue, present && versionedValue.value().get().equals(test.value()));
+      case Op.IfEquals test -> check(versionedValue, versionedValue.has(test.value()));
       case Op.IfAbsent _ -> check(versionedValue, !present);
       case Op.IfPresent _ -> check(versionedValue, present);
       case Op.IfVersion test -> check(versionedValue, versionedValue.version() == test.version());
+      case Op.IfNumber _ ->
+          number(versionedValue).isPresent()
+              ? new Held(versionedValue, OpResult.DONE)
+              : new Failed(OpFailure.NOT_AN_INTEGER);
+      case Op.ExpireAt expire -> Expiries.apply(expire, versionedValue);
+      case Op.ReturnAt hold -> Expiries.apply(hold, versionedValue);
+      case Op.Expire expire -> Expiries.apply(expire, versionedValue);
+      case Op.SetWith set -> Expiries.apply(set, versionedValue);
+      case Op.TimeLeft left -> counted(versionedValue, Expiries.timeLeft(left, versionedValue));
+      case Op.IfNoHold _ -> new Held(versionedValue, OpResult.DONE);
+      case Op.DeleteIfEquals delete ->
+          versionedValue.has(delete.value())
+              ? counted(versionedValue.emptied(), 1)
+              : counted(versionedValue, 0);
+      case Op.Persist _ ->
+          versionedValue.expiry().isPresent()
+              ? counted(versionedValue.expiring(Optional.empty()), 1)
+              : counted(versionedValue, 0);
+      case Op.OnStream onStream -> Streams.apply(onStream, versionedValue);
     };
   }
 
@@ -146,15 +176,29 @@ public final class OpEvaluator {
   public static boolean mayWrite(Op op) {
     return switch (op) {
       case Op.Get _, Op.GetRange _, Op.Exists _, Op.Length _, Op.Version _ -> false;
-      case Op.IfEquals _, Op.IfAbsent _, Op.IfPresent _, Op.IfVersion _ -> false;
+      case Op.IfEquals _, Op.IfAbsent _, Op.IfPresent _, Op.IfVersion _, Op.IfStream _ -> false;
+      case Op.GetOrNull _, Op.TypeOf _, Op.IfNumber _, Op.CountEntries _, Op.ReadEntries _ -> false;
+      case Op.TimeLeft _, Op.IfNoHold _ -> false;
+      case Op.ExpireAt _, Op.ReturnAt _, Op.Persist _, Op.Expire _ -> true;
+      case Op.SetWith _, Op.DeleteIfEquals _ -> true;
+      case Op.Erase _, Op.AddEntry _, Op.TrimEntries _ -> true;
       case Op.Set _, Op.SetIfAbsent _, Op.SetIfPresent _, Op.Delete _ -> true;
       case Op.Append _, Op.SetRange _, Op.Increment _, Op.IncrementFloat _, Op.Add _ -> true;
     };
   }
 
-  /** Whether an operation needs the bytes of a value that is too long to be a number. */
+  /**
+   * Whether an operation needs the bytes of a value that is too long to be a number, if only to
+   * write it again.
+   */
   public static boolean examines(Op op) {
     return op instanceof Op.Get
+        || op instanceof Op.GetOrNull
+        || op instanceof Op.ExpireAt
+        || op instanceof Op.Persist
+        || op instanceof Op.Expire
+        || op instanceof Op.DeleteIfEquals
+        || (op instanceof Op.SetWith set && set.when() == Op.SetWith.When.IF_EQUAL)
         || op instanceof Op.IfEquals
         || op instanceof Op.Append
         || op instanceof Op.GetRange
@@ -164,6 +208,9 @@ public final class OpEvaluator {
 
   /** A cell as a number, where absent counts as 0. Empty if it holds anything else. */
   public static OptionalLong number(VersionedValue versionedValue) {
+    if (versionedValue.isStream()) {
+      return OptionalLong.empty();
+    }
     return versionedValue.isPresent()
         ? Decimal.parse(versionedValue.value().get())
         : OptionalLong.of(0);
@@ -210,7 +257,7 @@ public final class OpEvaluator {
     return holds ? new Held(versionedValue, OpResult.DONE) : new Failed(OpFailure.CONDITION);
   }
 
-  private static Step counted(VersionedValue after, long number) {
+  static Step counted(VersionedValue after, long number) {
     return new Held(after, new OpResult.Count(number));
   }
 }

@@ -8,5 +8,9 @@ public enum OpFailure {
   OVERFLOW,
   TOO_LONG,
   NOT_A_FLOAT,
-  FLOAT_OVERFLOW
+  FLOAT_OVERFLOW,
+  /** It takes a stream for a string, or a string for a stream. */
+  WRONG_TYPE,
+  /** It might raise what a hold gives back, or its own transaction has voided that hold. */
+  IS_A_HOLD
 }

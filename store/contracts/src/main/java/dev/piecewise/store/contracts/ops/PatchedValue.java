@@ -42,12 +42,17 @@ final class PatchedValue {
    */
   boolean isSpelledOutBy(Op op) {
     return switch (op) {
-      case Op.Get _, Op.IfEquals _ -> true;
-      case Op.Increment _, Op.IncrementFloat _, Op.Add _ -> length <= Floats.MAX_TEXT_BYTES;
+      case Op.Get _, Op.GetOrNull _, Op.IfEquals _ -> true;
+      case Op.Increment _, Op.IncrementFloat _, Op.Add _, Op.IfNumber _, Op.ReturnAt _ ->
+          length <= Floats.MAX_TEXT_BYTES;
       case Op.Exists _, Op.Length _, Op.Version _, Op.GetRange _ -> false;
       case Op.Append _, Op.SetRange _ -> false;
       case Op.Set _, Op.SetIfAbsent _, Op.SetIfPresent _, Op.Delete _ -> false;
       case Op.IfAbsent _, Op.IfPresent _, Op.IfVersion _ -> false;
+      case Op.ExpireAt _, Op.Expire _, Op.Persist _, Op.DeleteIfEquals _ -> true;
+      case Op.SetWith set -> OpEvaluator.examines(set);
+      case Op.TimeLeft _, Op.IfNoHold _ -> false;
+      case Op.TypeOf _, Op.Erase _, Op.OnStream _ -> false;
     };
   }
 
@@ -90,11 +95,12 @@ final class PatchedValue {
 
   /** Like {@link #outline}, with the right length. */
   VersionedValue measured() {
-    return new VersionedValue(outline.value().map(_ -> Bytes.EMPTY), outline.version(), length);
+    return new VersionedValue(
+        outline.value().map(_ -> Bytes.EMPTY), outline.version(), length, outline.expiry());
   }
 
   VersionedValue spelledOut() {
-    return new VersionedValue(outline.value().map(_ -> slice(0, length)), outline.version());
+    return outline.isPresent() ? outline.filledWith(slice(0, length)) : outline;
   }
 
   private Bytes slice(int from, int to) {

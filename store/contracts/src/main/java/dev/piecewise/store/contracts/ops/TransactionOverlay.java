@@ -16,6 +16,8 @@ public final class TransactionOverlay {
   /** These are newer than {@link #writes}. */
   private final Map<Bytes, PatchedValue> drafts = new HashMap<>();
 
+  private boolean hasVoidedAHold;
+
   public TransactionOverlay(Function<Bytes, VersionedValue> store) {
     this.store = store;
   }
@@ -23,7 +25,11 @@ public final class TransactionOverlay {
   /** Does what {@link OpEvaluator#apply} would, though the step's cell may be only an outline. */
   public OpEvaluator.Step apply(Op op) {
     Bytes key = op.key();
-    if (OpEvaluator.patches(op)) {
+    if (hasVoidedAHold && writes.containsKey(key) && writes.get(key).isVoidedHold()) {
+      // Its money goes back only after the commit, so this would see it, or make it vanish.
+      return new OpEvaluator.Failed(OpFailure.IS_A_HOLD);
+    }
+    if (OpEvaluator.patches(op) && !settled(key).isStream() && !settled(key).isHold()) {
       return drafts.computeIfAbsent(key, _ -> new PatchedValue(settled(key))).patch(op);
     }
     PatchedValue draft = drafts.isEmpty() ? null : drafts.get(key);
@@ -43,6 +49,7 @@ public final class TransactionOverlay {
         && after.version() != before.version()) {
       drafts.remove(key);
       writes.put(key, after);
+      hasVoidedAHold |= after.isVoidedHold();
     }
     return step;
   }

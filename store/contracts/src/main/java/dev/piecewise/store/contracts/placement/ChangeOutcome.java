@@ -47,6 +47,12 @@ public sealed interface ChangeOutcome {
     /** Since its fence, another request has named one of its users. */
     OVERTAKEN,
     /** Requests since its fence are forgotten, and a copy of this one may be among them. */
-    FENCE_TOO_OLD
+    FENCE_TOO_OLD,
+    /** The subject is {@link UserList#MOST_GUARDS}. */
+    TOO_MANY_GUARDS,
+    /** Another replica of the shard would fill that node's disk. */
+    NO_ROOM,
+    /** The node has no replica of the shard. */
+    NOT_A_MEMBER
   }
 }

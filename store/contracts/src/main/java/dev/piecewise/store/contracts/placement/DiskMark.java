@@ -1,8 +1,7 @@
 package dev.piecewise.store.contracts.placement;
 
 /**
- * How far a node's disk has come. The node syncs each mark before it shows it to anyone, so a disk
- * that lacks a mark which is on record has gone back.
+ * How far a node's disk had come, as releases 0.1.0 and 0.2.0 recorded it. See {@link EarlierRun}.
  *
  * @param serial counts the node's starts. It is above that of every start that was on record
  * @param start the random name of that start
@@ -18,10 +17,5 @@ public record DiskMark(int node, long serial, long start, long count, long disk)
   /** Whether this is a mark of the same start as another of its node, and no earlier. */
   public boolean continues(DiskMark other) {
     return start == other.start && count >= other.count;
-  }
-
-  /** Whether a record that has this mark has no need of another of its node. */
-  public boolean replaces(DiskMark other) {
-    return serial > other.serial || continues(other);
   }
 }

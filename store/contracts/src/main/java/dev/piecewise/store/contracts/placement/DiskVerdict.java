@@ -1,14 +1,23 @@
 package dev.piecewise.store.contracts.placement;
 
-/** What a node has learned, since its start, by comparing its {@link DiskMark} with the record. */
+/** What a node has learned, since its start, by comparing its disk with the witnesses' marks. */
 public enum DiskVerdict {
-  /** It has reached neither the directory nor the witness, so it elects nobody from its disk. */
+  /** Two witnesses have yet to answer, so it elects nobody from its disk. */
   WAITING,
-  /** Its disk holds the mark that is on record, or an operator has said to resume. */
+
+  /** Its disk holds the witnesses' mark, or an operator has said to resume. */
   CURRENT,
+
   /**
-   * Its disk is behind the record, or lacks the start that is on record. Each of its replicas
-   * counts as lost until a leader has brought it up to date.
+   * Its disk lacks the witnesses' mark, or is empty or copied. Each of its replicas counts as lost
+   * until a leader has brought it up to date.
    */
-  OLD
+  OLD,
+
+  /**
+   * Its disk is well ahead of the witnesses, so they cannot show that it is the latest. Its
+   * replicas count as lost until leaders have brought them up to date, or an operator says to
+   * resume.
+   */
+  UNVOUCHED
 }

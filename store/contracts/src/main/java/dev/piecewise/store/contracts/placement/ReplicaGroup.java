@@ -39,20 +39,21 @@ public record ReplicaGroup(
   /**
    * The members are being replaced.
    *
-   * @param guests the other nodes that this move has ever aimed at, and the log may count on
-   * @param dead a guest that has died, and whose vote restarted members do without
-   * @param orders empty unless the move has two stages. Any of its aims may then have been ordered
+   * @param joiners the other nodes that this move has ever aimed at, and the log may count on
+   * @param dead a joiner that has died, and whose vote restarted members do without
+   * @param orders empty in a move that began at cluster version 1. Any of its aims may then have
+   *     been ordered
    */
   public record Moving(
-      List<Integer> to, List<Integer> guests, Optional<Integer> dead, Optional<MoveOrders> orders)
+      List<Integer> to, List<Integer> joiners, Optional<Integer> dead, Optional<MoveOrders> orders)
       implements Task {
     public Moving {
       to = List.copyOf(to);
-      guests = List.copyOf(guests);
+      joiners = List.copyOf(joiners);
     }
 
-    public Moving(List<Integer> to, List<Integer> guests) {
-      this(to, guests, Optional.empty(), Optional.empty());
+    public Moving(List<Integer> to, List<Integer> joiners) {
+      this(to, joiners, Optional.empty(), Optional.empty());
     }
   }
 
@@ -97,7 +98,7 @@ public record ReplicaGroup(
   /** The nodes that must run a replica. No other may be needed. */
   public List<Integer> hosts() {
     return task.orElse(null) instanceof Moving moving
-        ? Stream.concat(members.stream(), moving.guests().stream()).toList()
+        ? Stream.concat(members.stream(), moving.joiners().stream()).toList()
         : members;
   }
 
@@ -112,17 +113,17 @@ public record ReplicaGroup(
   }
 
   /**
-   * The guests of which an election may do without one. A guest can know of a change that no member
-   * does only if most members' disks have gone back, unseen by their marks. Two could commit by
-   * themselves.
+   * The joiners of which an election may do without one. A joiner can know of a change that no
+   * member does only if most members' disks have gone back, unseen by their marks. Two could commit
+   * by themselves.
    */
-  public List<Integer> dispensableGuests() {
+  public List<Integer> dispensableJoiners() {
     return members.size() >= 3 && task.orElse(null) instanceof Moving moving
-        ? moving.guests().stream().filter(this::mayHaveVoted).toList()
+        ? moving.joiners().stream().filter(this::mayHaveVoted).toList()
         : List.of();
   }
 
-  /** A guest that no order has named is only a learner. */
+  /** A joiner that no order has named is only a learner. */
   public boolean mayHaveVoted(int host) {
     return orders().map(it -> it.haveNamed(host)).orElse(true);
   }
@@ -167,14 +168,14 @@ public record ReplicaGroup(
     return aimedAt(to, Optional.empty());
   }
 
-  /** The same, with a {@linkplain Moving#dead dead guest}. */
+  /** The same, with a {@linkplain Moving#dead dead joiner}. */
   public ReplicaGroup aimedAt(List<Integer> to, Optional<Integer> dead) {
-    List<Integer> guests =
+    List<Integer> joiners =
         Stream.concat(hosts().stream(), to.stream())
             .filter(node -> !members.contains(node))
             .distinct()
             .toList();
-    return with(new Moving(to, guests, dead, Optional.empty()));
+    return with(new Moving(to, joiners, dead, Optional.empty()));
   }
 
   /**
@@ -199,7 +200,7 @@ public record ReplicaGroup(
 
   private ReplicaGroup with(MoveOrders orders) {
     var move = (Moving) task.orElseThrow();
-    return with(new Moving(move.to(), move.guests(), move.dead(), Optional.of(orders)));
+    return with(new Moving(move.to(), move.joiners(), move.dead(), Optional.of(orders)));
   }
 
   private ReplicaGroup with(Moving move) {

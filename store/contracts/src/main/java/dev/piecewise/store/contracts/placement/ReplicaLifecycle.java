@@ -55,6 +55,16 @@ public final class ReplicaLifecycle {
   /** See {@code Log.DiskInDoubt}. A doubt comes before a listing. */
   public record DiskInDoubt(boolean isInDoubt) implements Notice {}
 
+  /** See {@code Log.TrustSince}. */
+  public record TrustSince(long start) implements Notice {}
+
+  /** See {@code Log.DiskVouched}. */
+  public record DiskVouched(List<Integer> absent) implements Notice {
+    public DiskVouched {
+      absent = List.copyOf(absent);
+    }
+  }
+
   /** The first stage of a move. See {@code Log.CatchUp}. */
   public record CatchUp(List<Integer> members, long epoch) implements Notice {
     public CatchUp {
@@ -78,11 +88,11 @@ public final class ReplicaLifecycle {
   /** The group's leader has found that this replica is of an abandoned history. */
   public record HistoryDiverged(int group) implements ToNodeAgent {}
 
-  /** The replica waits for the shards that it cites to corroborate these. */
-  public record DependenciesUnverified(int group, List<LogDependency> cited)
+  /** The replica waits for the shards that it depends on to corroborate these. */
+  public record DependenciesUnverified(int group, List<LogDependency> dependencies)
       implements ToNodeAgent {
     public DependenciesUnverified {
-      cited = List.copyOf(cited);
+      dependencies = List.copyOf(dependencies);
     }
   }
 

@@ -61,22 +61,16 @@ public record Topology(
         id, ShardMap.FOUNDING, share, nodes, ShardMap.FOUNDING, false, Optional.empty());
   }
 
-  /** This topology of a cluster that was founded with a witness, or with {@link Witness#NONE}. */
-  public Topology withFoundingWitness(String location) {
-    return settings.isPresent() || location.equals(Witness.NONE)
+  /** This founding topology of a restored cluster, after the change that sets its guards. */
+  public Topology withFoundingGuards(List<String> guards) {
+    return guards.isEmpty()
         ? this
         : new Topology(
-            epoch, members, groups, Optional.of(ClusterSettings.founding(location)), users);
-  }
-
-  /** See {@link ClusterSettings#formerWitnesses}. */
-  public List<String> formerWitnesses() {
-    return settings.map(ClusterSettings::formerWitnesses).orElse(List.of());
-  }
-
-  /** Where the witness is, or {@link Witness#NONE}. */
-  public String witness() {
-    return settings.map(ClusterSettings::witness).orElse(Witness.NONE);
+            epoch + 1,
+            members,
+            groups,
+            settings,
+            Optional.of(UserList.NONE.withGuards(guards, epoch + 1)));
   }
 
   /** Only in a whole topology, where ids have no gaps. */
@@ -223,7 +217,7 @@ public record Topology(
    */
   public long fingerprint() {
     long hash = epoch;
-    // A node may know the founding witness only from its own folder, or not at all.
+    // Only some nodes have stored the founding entry.
     if (settings.isPresent() && settings.get().epoch() > ShardMap.FOUNDING) {
       hash = mix(hash, settings.get().epoch());
     }

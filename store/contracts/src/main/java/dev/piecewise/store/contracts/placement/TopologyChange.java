@@ -32,6 +32,11 @@ public sealed interface TopologyChange {
     }
   }
 
+  /**
+   * Makes one of a group's members its preferred leader, and pins the group. No replica is copied.
+   */
+  record Lead(int shard, int node) implements OfShard {}
+
   /** Lets the balancer move a pinned shard again. */
   record Unpin(int shard) implements OfShard {}
 
@@ -63,21 +68,12 @@ public sealed interface TopologyChange {
     }
   }
 
-  /**
-   * Names the cluster's {@link Witness}, or {@link Witness#NONE}. The location must have been
-   * claimed for this cluster. It is done once that witness has the directory's record.
-   *
-   * @param forgetsFormer whether no earlier witness is to be told of this one: they are erased, or
-   *     they belong to the cluster that this one is a copy of
-   */
-  record SetWitness(String location, boolean forgetsFormer) implements TopologyChange {
-    public SetWitness(String location) {
-      this(location, false);
-    }
-  }
+  /** Changes nothing. The receipts of releases 0.1.0 and 0.2.0, which named a folder, hold it. */
+  record SetWitness(String location, boolean forgetsFormer) implements TopologyChange {}
 
-  /** A change of users. */
+  /** A change of the {@link UserList}. */
   sealed interface OfUsers extends TopologyChange {
+    /** Of the users or guards that it is about. */
     List<String> names();
   }
 
@@ -99,9 +95,18 @@ public sealed interface TopologyChange {
     }
   }
 
+  /** Lets only a TXN write the keys that match a pattern, or ends that. */
+  record SetGuard(String pattern, boolean guarded) implements OfUsers {
+    /** No user's name has a space. */
+    @Override
+    public List<String> names() {
+      return List.of("guard " + pattern);
+    }
+  }
+
   /**
    * A change that is refused if another request has named one of its users since the fence. So a
-   * late one undoes nothing that its sender has done after giving up on it. From version 2 on.
+   * late one undoes nothing that its sender has done after giving up on it.
    *
    * @param fence what the directory gave with the users by which the change was judged
    */

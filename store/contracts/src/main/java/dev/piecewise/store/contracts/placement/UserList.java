@@ -9,13 +9,18 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The entry of a {@link Topology} that has the users whom an operator has set.
+ * The entry of a {@link Topology} that has the users and the guards that an operator has set.
  *
  * @param epoch that of the topology in which this last changed
  * @param users in order of name
+ * @param guards patterns of the keys that only a TXN may write, in order. Each character stands for
+ *     one byte
  */
-public record UserList(long epoch, List<User> users) {
-  public static final UserList NONE = new UserList(ShardMap.FOUNDING, List.of());
+public record UserList(long epoch, List<User> users, List<String> guards) {
+  public static final UserList NONE = new UserList(ShardMap.FOUNDING, List.of(), List.of());
+
+  /** Each key of each plain write is tried against them all. */
+  public static final int MOST_GUARDS = 64;
 
   /**
    * Of {@code ACL LIST}. Each change sends the whole list to every node, and the witness has it.
@@ -26,14 +31,14 @@ public record UserList(long epoch, List<User> users) {
   public static final String RESERVED = "operator";
 
   /**
-   * What the rule {@code reset} stands for. The first word marks the {@code off} as a part of it,
-   * and a directory of 0.1.0 goes by the others.
+   * What the rule {@code reset} stands for. The first word marks the {@code off} as a part of it.
    */
   public static final List<String> RESET =
       List.of("reset", "off", "resetpass", "resetkeys", "-@all");
 
   public UserList {
     users = List.copyOf(users);
+    guards = guards.stream().distinct().sorted().toList();
   }
 
   /** The default user is always found. */
@@ -49,7 +54,7 @@ public record UserList(long epoch, List<User> users) {
     User after = before.with(rules);
     all.add(after.enabled() && endsLogins(before, rules, after) ? after.inEpoch(nextEpoch) : after);
     all.sort(Comparator.comparing(User::name));
-    return new UserList(nextEpoch, all);
+    return new UserList(nextEpoch, all, guards);
   }
 
   private static boolean endsLogins(User before, List<String> rules, User after) {
@@ -61,7 +66,11 @@ public record UserList(long epoch, List<User> users) {
 
   public UserList without(List<String> names, long nextEpoch) {
     return new UserList(
-        nextEpoch, users.stream().filter(it -> !names.contains(it.name())).toList());
+        nextEpoch, users.stream().filter(it -> !names.contains(it.name())).toList(), guards);
+  }
+
+  public UserList withGuards(List<String> patterns, long nextEpoch) {
+    return new UserList(nextEpoch, users, patterns);
   }
 
   public boolean isTooLarge() {

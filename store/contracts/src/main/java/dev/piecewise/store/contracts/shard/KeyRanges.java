@@ -17,11 +17,7 @@ public final class KeyRanges {
   /** The cursor before the first key, and after the last. */
   public static final long START = 0;
 
-  /**
-   * In place of the next cursor of any scan, if the one that was given names no place. A
-   * coordinator of version 1 asks on from it, and must get the first page, or it would ask for
-   * ever.
-   */
+  /** In place of the next cursor of any scan, if the one that was given names no place. */
   public static final long LOST = -1;
 
   /** Above all {@link ScanCursors}, yet exact in the doubles of a JavaScript client. */

@@ -84,10 +84,13 @@ public final class Reconciliation {
   }
 
   /**
-   * From a replica's own node: the cluster's version now lets it keep the history by which a later
-   * loss is listed. A replica that starts after that finds it in its settings.
+   * Adds to the shard's fence, once for each name. It goes to every shard, and each replica keeps
+   * it as it does {@link MarkUncertain}. It is not answered: the table shows when it is done.
    */
-  public record KeepHistory() implements Order {}
+  public record RaiseFence(long name, IdFence fence) implements Order {}
+
+  /** Has the fence {@linkplain IdFence#reopened reopened}. The table shows when it is done. */
+  public record Reopen() implements Order {}
 
   /** To the reconciler. */
   public sealed interface Input {}

@@ -33,7 +33,7 @@ public final class RecoveryPointCheck {
   public sealed interface ToFetcher {}
 
   /** Tells a request from all others of its asker. */
-  public record RequestId(long incarnation, long reign, long number) {}
+  public record RequestId(long incarnation, long leadership, long number) {}
 
   /**
    * Asks for the origins of these shards. Answered by {@link Verified}, if they all answer.

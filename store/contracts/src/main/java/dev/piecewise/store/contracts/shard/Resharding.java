@@ -77,7 +77,7 @@ public final class Resharding {
   /** Answered by {@link SizeReport}, even by a child that owns nothing yet. */
   public record QuerySize(Ref<Report> director) implements Order {}
 
-  /** Tells any replica of a map, so that it can find its fellows. It is not answered. */
+  /** Tells any replica of a map, so that it can find its peers. It is not answered. */
   public record ShardMapUpdate(ShardMap map) implements Order {}
 
   /** From a shard's leader to placement. */

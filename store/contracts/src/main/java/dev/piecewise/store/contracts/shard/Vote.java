@@ -20,7 +20,11 @@ public sealed interface Vote {
     if (this instanceof Yes(List<OpResult> results)) {
       for (OpResult opResult : results) {
         bytes +=
-            opResult instanceof OpResult.Value(var value) ? value.orElse(Bytes.EMPTY).length() : 1;
+            switch (opResult) {
+              case OpResult.Value(var value) -> value.orElse(Bytes.EMPTY).length();
+              case OpResult.Entries entries -> entries.approximateBytes();
+              default -> 1;
+            };
       }
     }
     return bytes;

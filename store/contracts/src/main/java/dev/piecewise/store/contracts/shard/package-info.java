@@ -1,5 +1,5 @@
 /**
- * What a coordinator, or a fellow shard, may ask of a shard. Start with {@link
+ * What a coordinator, or a peer shard, may ask of a shard. Start with {@link
  * dev.piecewise.store.contracts.shard.Shard}.
  */
 package dev.piecewise.store.contracts.shard;

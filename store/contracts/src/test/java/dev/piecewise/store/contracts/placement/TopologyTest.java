@@ -13,7 +13,7 @@ class TopologyTest {
       Topology.founding(List.of(), FOUNDERS, ShardMap.even(List.of(FOUNDERS, FOUNDERS)));
 
   @Test
-  void aLaterChartDescendsFromEachEarlierOne() {
+  void aLaterTopologyDescendsFromEachEarlierOne() {
     Topology first = moved(FOUNDING, 0, 3);
     Topology second = moved(first, 0, 4);
 
@@ -22,7 +22,7 @@ class TopologyTest {
   }
 
   @Test
-  void aDivergedChartIsToldApartThoughItsEpochIsHigher() {
+  void aDivergedTopologyIsToldApartThoughItsEpochIsHigher() {
     Topology real = moved(FOUNDING, 0, 3);
     Topology diverged = moved(moved(FOUNDING, 1, 4), 1, 5);
 

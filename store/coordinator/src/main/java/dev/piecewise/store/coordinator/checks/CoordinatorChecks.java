@@ -8,6 +8,8 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.ModelImplementation;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.View;
+import dev.piecewise.store.contracts.shard.model.ShardModel;
 import dev.piecewise.store.contracts.store.Command.RunOnce;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.StoreModel;
@@ -131,6 +133,12 @@ public final class CoordinatorChecks implements Suite {
             .search(Search.exhaustive(TIGHT.crashes(1).timers(1))));
   }
 
+  private static boolean aHoldHasEnded(View view) {
+    return view.all(ShardModel.class).stream()
+        .map(shard -> shard.contents().cell(CoordinatorWorkload.HOLD))
+        .anyMatch(cell -> !cell.isPresent() && cell.version() > 0);
+  }
+
   /** The retention time may end at any step. */
   private static Check resending(String name, String id, long firstMillis, long laterMillis) {
     return CoordinatorScenario.small(
@@ -162,6 +170,12 @@ public final class CoordinatorChecks implements Suite {
             .refinement("refines.snapshots")
             .reachesMark(COMMITTED, "found a part unchanged", "locked for a snapshot")
             .search(Search.deep(LOOSE.crashes(0).damagedDisks(0).timers(0).mishaps(0), 2000, 400)),
+        CoordinatorScenario.large(CoordinatorWorkload.holds())
+            .splitting()
+            .refinement("refines.holds")
+            .reaches("a hold has ended", CoordinatorChecks::aHoldHasEnded)
+            .reachesMark(COMMITTED, DECLINED)
+            .search(Search.deep(LOOSE.crashes(1).timers(4).mishaps(2), 600, 400)),
         CoordinatorScenario.large(CoordinatorWorkload.shortOfFunds())
             .refinement("refines.funds")
             .reachesMark(COMMITTED, DECLINED, "went on with a debit")
@@ -199,6 +213,15 @@ public final class CoordinatorChecks implements Suite {
             .reachesMark(
                 COMMITTED, "checked the quorums of a batch", "refused a batch for a silent shard")
             .search(Search.deep(LOOSE, 500, 200)),
+        CoordinatorScenario.large(CoordinatorWorkload.sameKeys())
+            .refinement("refines.combined-writes")
+            .reachesMark(
+                COMMITTED, DECLINED, IN_DOUBT, "combined writes", "ran combined writes apart")
+            .search(Search.deep(LOOSE.crashes(1).damagedDisks(0).timers(6).mishaps(3), 600, 250)),
+        CoordinatorScenario.large(CoordinatorWorkload.sameKeys())
+            .progress("progress.combined-writes")
+            .reachesMark("combined writes")
+            .search(Search.deep(LOOSE, 200, 150)),
         CoordinatorScenario.large(CoordinatorWorkload.staleResend())
             .splitting()
             .refinement("refines.cold-routes")

@@ -38,12 +38,27 @@ public final class CoordinatorPieces {
       new CoordinatorSettings(
           TICK, CoordinatorSettings.Admission.of(4), 2, 1, 1, 3, 5, 2, 9, RETENTION);
 
+  /** The same, and nothing is off: copies are looked up first, and their clients shed. */
+  public static final CoordinatorSettings COMPLETE =
+      new CoordinatorSettings(
+          TICK,
+          new CoordinatorSettings.Admission(
+              4, 8, 2, 4, 1, 1 << 20, new CoordinatorSettings.Shedding(1, 1, 1, 2, 2, 2)),
+          2,
+          1,
+          1,
+          3,
+          5,
+          2,
+          9,
+          RETENTION);
+
   /** Patient, with windows of one request, and soon refuses. */
   static final CoordinatorSettings CROWDED =
       new CoordinatorSettings(
           Duration.ofMillis(1),
           new CoordinatorSettings.Admission(
-              2, 4, 1, 1, 0, 1 << 20, new CoordinatorSettings.Shedding(1, 0, 1, 1, 1, 2, 2)),
+              2, 4, 1, 1, 0, 1 << 20, new CoordinatorSettings.Shedding(1, 0, 1, 1, 2, 2)),
           2,
           1,
           1,
@@ -58,7 +73,7 @@ public final class CoordinatorPieces {
       new CoordinatorSettings(
           Duration.ofMillis(1),
           new CoordinatorSettings.Admission(
-              1, 2, 1, 1, 0, 1 << 20, new CoordinatorSettings.Shedding(1, 0, 1, 1, 1, 4, 2)),
+              1, 2, 1, 1, 0, 1 << 20, new CoordinatorSettings.Shedding(1, 0, 1, 1, 4, 2)),
           2,
           1,
           1,
@@ -88,7 +103,7 @@ public final class CoordinatorPieces {
       new CoordinatorSettings(
           TICK,
           new CoordinatorSettings.Admission(
-              1, 1, 1, 1, 0, 1 << 20, new CoordinatorSettings.Shedding(1, 0, 1, 1, 1, 2, 2)),
+              1, 1, 1, 1, 0, 1 << 20, new CoordinatorSettings.Shedding(1, 0, 1, 1, 2, 2)),
           0,
           1,
           1,

@@ -52,6 +52,36 @@ final class CoordinatorRules implements StepRules {
     boolean mayWrite() {
       return id.isPresent() || opsByKey.stream().anyMatch(OpEvaluator::mayWrite);
     }
+
+    List<Bytes> keys() {
+      return opsByKey.stream().map(Op::key).distinct().toList();
+    }
+
+    /** Plain writes of the same keys that do this work one after another. Empty if none do. */
+    List<Work> combinationOf(List<Work> requests) {
+      if (requests.contains(this)) {
+        return List.of(this);
+      }
+      for (Work first : requests) {
+        var left = new ArrayList<>(opsByKey);
+        if (id.isEmpty()
+            && first.id.isEmpty()
+            && first.mayWrite()
+            && first.keys().equals(keys())
+            && first.opsByKey.stream().allMatch(op -> removeIfNext(op, left))) {
+          List<Work> later = new Work(id, left).combinationOf(requests);
+          if (!later.isEmpty() && later.getFirst().keys().equals(keys())) {
+            return Stream.concat(Stream.of(first), later.stream()).toList();
+          }
+        }
+      }
+      return List.of();
+    }
+
+    private static boolean removeIfNext(Op op, List<Op> ops) {
+      Optional<Op> next = ops.stream().filter(it -> it.key().equals(op.key())).findFirst();
+      return next.equals(Optional.of(op)) && ops.remove(op);
+    }
   }
 
   private record Tag(Ref<?> client, long number) {}
@@ -69,6 +99,9 @@ final class CoordinatorRules implements StepRules {
 
     /** Null until every part has been sent. */
     Work work;
+
+    /** That work, or else the requests of which it is combined. */
+    List<Work> requests = List.of();
 
     Attempt(List<Integer> slots, boolean isRead) {
       this.slots = slots;
@@ -215,10 +248,14 @@ final class CoordinatorRules implements StepRules {
                   .map(Subtransaction.IdClaim::id)
                   .findFirst(),
               parts.stream().flatMap(it -> it.ops().stream()));
-      requirePermitted(
-          step,
-          attempt.work,
-          "an attempt begins only for a whole request, once its last attempt is sure to abort");
+      List<Work> combined = attempt.work.combinationOf(permitted);
+      attempt.requests = combined.isEmpty() ? List.of(attempt.work) : combined;
+      for (Work request : attempt.requests) {
+        requirePermitted(
+            step,
+            request,
+            "an attempt begins only for a whole request, once its last attempt is sure to abort");
+      }
     }
   }
 
@@ -226,7 +263,10 @@ final class CoordinatorRules implements StepRules {
     // A claim with no operations only records a decline.
     if (!flushes && !work.opsByKey().isEmpty()) {
       long live =
-          attempts.stream().filter(it -> work.equals(it.work) && it.mayTakeEffect()).count();
+          attempts.stream()
+              .filter(Attempt::mayTakeEffect)
+              .mapToLong(it -> Collections.frequency(it.requests, work))
+              .sum();
       step.require(live <= Collections.frequency(permitted, work), rule, work);
     }
   }
@@ -301,7 +341,7 @@ final class CoordinatorRules implements StepRules {
     long yes = attempt.count(Vote.Yes.class);
     if (work.id().isEmpty()) {
       // Reads that are too large together are declined by the coordinator.
-      return attempt.work.equals(work)
+      return (commit ? attempt.requests.contains(work) : attempt.work.equals(work))
           && yes + (commit ? 0 : attempt.count(Vote.Declined.class)) == attempt.slots.size();
     }
     boolean recorded =

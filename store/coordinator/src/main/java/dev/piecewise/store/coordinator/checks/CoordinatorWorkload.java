@@ -2,6 +2,7 @@ package dev.piecewise.store.coordinator.checks;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Decimal;
+import dev.piecewise.store.contracts.ops.Expiry;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Receipts;
 import dev.piecewise.store.contracts.ops.TransactionIds;
@@ -12,6 +13,7 @@ import dev.piecewise.store.contracts.store.model.RandomCommandSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What the clients of each check send: one list of commands for each coordinator. With two shards
@@ -28,6 +30,7 @@ record CoordinatorWorkload(
   static final Bytes B = Bytes.of("b");
   static final Bytes C = Bytes.of("c");
 
+  static final Bytes HOLD = Bytes.of("{b}hold");
   static final long MONEY = 3;
   static final Map<Bytes, VersionedValue> OPENING =
       Map.of(A, balance(1), B, balance(2), C, VersionedValue.ABSENT);
@@ -107,6 +110,25 @@ record CoordinatorWorkload(
     Command batch = new Command.Batch(List.of(new Op.Increment(A, 1), new Op.Increment(B, 1)));
     return new CoordinatorWorkload(
         1, false, List.of(List.of(batch, batch, AUDIT), List.of(pay(B, A, 1), batch)));
+  }
+
+  /**
+   * Writes of the same two keys at once. Each result shows which went before it, and those after
+   * the text is set are declined.
+   */
+  static CoordinatorWorkload sameKeys() {
+    return new CoordinatorWorkload(
+        3,
+        false,
+        List.of(
+            List.of(
+                run(new Op.Increment(A, 1), new Op.Increment(B, 1)),
+                run(new Op.Increment(B, 10), new Op.Increment(A, 10)),
+                run(new Op.Increment(A, 100), new Op.Increment(B, 100)),
+                run(new Op.Set(A, Bytes.of("x")), new Op.Increment(B, 1000)),
+                run(new Op.Increment(A, 1), new Op.Increment(B, 1)),
+                AUDIT),
+            List.of(pay(B, A, 1))));
   }
 
   /** More at once than admission control lets in. Each result shows how many went before it. */
@@ -279,6 +301,30 @@ record CoordinatorWorkload(
                 run(new Op.Exists(C), new Op.IfVersion(A, 1), new Op.Add(C, 1), new Op.Delete(B)),
                 run(new Op.IfPresent(C), new Op.Delete(C)),
                 AUDIT)));
+  }
+
+  /**
+   * Two of {@code B}'s coins are put on hold. One is captured, and then the other, while the hold
+   * may end at any moment. Each audit finds all the money.
+   */
+  static CoordinatorWorkload holds() {
+    var expiry = new Expiry(DEADLINE_MILLIS, Optional.of(B), Optional.empty());
+    Command authorize =
+        once(
+            "{b}1",
+            RunOnce.NO_DEADLINE,
+            new Op.Add(B, -2, 0),
+            new Op.IfAbsent(HOLD),
+            new Op.Set(HOLD, Decimal.format(2)),
+            new Op.ReturnAt(HOLD, expiry));
+    Command capture = once("{a}2", RunOnce.NO_DEADLINE, transfer(HOLD, A, 1));
+    Command audit = run(new Op.Get(A), new Op.Get(B), new Op.Get(C), new Op.Get(HOLD));
+    return new CoordinatorWorkload(
+        1,
+        true,
+        List.of(
+            List.of(authorize, capture, audit, pay(B, C, 1), audit),
+            List.of(authorize, pay(HOLD, C, 1), capture, audit)));
   }
 
   /** The commands on the whole keyspace, while keys come and go. */

@@ -10,8 +10,8 @@ import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
+import dev.piecewise.store.participant.StoredVote;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,7 @@ final class AnswerRules {
   /** So many writes and confirmations. */
   private record Count(long writes, long confirms) {}
 
-  /** A vote, and the write that cast it, or 0 for an earlier reign's. */
+  /** A vote, and the write that cast it, or 0 for an earlier leadership's. */
   private record Logged(Vote vote, long write) {}
 
   private final LogDependency start;
@@ -77,9 +77,8 @@ final class AnswerRules {
   }
 
   private void noteRow(Bytes key, Object value, long write) {
-    Vote vote = KnownRows.voteIn(value);
-    if (vote != null) {
-      votes.putIfAbsent(RowKeys.attemptIn(key), new Logged(vote, write));
+    for (StoredVote stored : StoredVote.in(key, value)) {
+      votes.putIfAbsent(stored.attempt(), new Logged(stored.vote(), write));
     }
   }
 
@@ -144,7 +143,8 @@ final class AnswerRules {
       Transition step, long below, Predicate<ShardRow.Prepared> covered, Object message) {
     step.require(
         below <= sealedBelow()
-            && KnownRows.all(rows.committed, ShardRow.Prepared.class).stream().noneMatch(covered),
+            && KnownRows.all(KnownRows.resolved(rows.committed), ShardRow.Prepared.class).stream()
+                .noneMatch(covered),
         "stamps are called settled only once they are sealed and their decisions are committed",
         message);
   }

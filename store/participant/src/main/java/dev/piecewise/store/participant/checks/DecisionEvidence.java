@@ -38,14 +38,14 @@ final class DecisionEvidence {
   }
 
   /** Whether it has heard enough for a decision, from messages whose positions all pass a test. */
-  boolean allows(ShardRow.Prepared held, boolean commit, Predicate<LogDependency> cited) {
+  boolean allows(ShardRow.Prepared held, boolean commit, Predicate<LogDependency> isImplied) {
     if (about(decisions, held.attempt())
-        .anyMatch(it -> it.commit() == commit && it.dependencies().stream().allMatch(cited))) {
+        .anyMatch(it -> it.commit() == commit && it.dependencies().stream().allMatch(isImplied))) {
       return true;
     }
     List<PeerShard.VoteReport> heard =
         about(reports, held.attempt())
-            .filter(it -> cited.test(it.position()))
+            .filter(it -> isImplied.test(it.position()))
             .filter(it -> !commit || it.stance() == PeerShard.VoteKind.YES)
             .toList();
     boolean complete =

@@ -32,9 +32,9 @@ final class HousekeepingChecks {
         forgetful(),
         oneFastClock(),
         escrow(),
-        thinned(),
-        thinnedWhileSplitting(),
-        thinningRefines(),
+        collected(),
+        collectedWhileSplitting(),
+        partialGcRefines(),
         steps());
   }
 
@@ -94,23 +94,24 @@ final class HousekeepingChecks {
   }
 
   /** A vote that went too soon would leave an attempt in doubt for good. */
-  private static Check thinned() {
-    return recoversFromThinning(
+  private static Check collected() {
+    return recoversFromPartialGc(
         ShardScenario.of(ParticipantPieces.TIGHT, 2, 1, 2)
-            .withUpkeep()
-            .allReal("participant.progress.thinned", ShardWorkloads.BANK, ERRATIC));
+            .collectingEarly()
+            .allReal("participant.progress.partial-gc", ShardWorkloads.BANK, ERRATIC));
   }
 
-  private static Check thinnedWhileSplitting() {
-    return recoversFromThinning(
+  private static Check collectedWhileSplitting() {
+    return recoversFromPartialGc(
             ShardScenario.of(ParticipantPieces.ROOMY, 2, 1)
                 .splitting(new AnyDirectory.Habits(2, false, true), 1, ShardWorkloads.CUT)
-                .withUpkeep()
-                .allReal("participant.progress.thinned-split", ShardWorkloads.SPLIT_BANK, ERRATIC))
+                .collectingEarly()
+                .allReal(
+                    "participant.progress.partial-gc-split", ShardWorkloads.SPLIT_BANK, ERRATIC))
         .reachesMark("finished a split");
   }
 
-  private static Check recoversFromThinning(Check check) {
+  private static Check recoversFromPartialGc(Check check) {
     return check
         .invariant("money is conserved", ShardStates::moneyIsConserved)
         .patience(30_000)
@@ -120,19 +121,21 @@ final class HousekeepingChecks {
         .search(Search.deep(STORMY, 150, 800));
   }
 
-  private static Check thinningRefines() {
+  private static Check partialGcRefines() {
     return ShardScenario.of(ParticipantPieces.TIGHT, 2, 1, 2)
-        .withUpkeep()
+        .collectingEarly()
         .refinementBesideReal(
-            "participant.refines-shard.thinned", ShardWorkloads.BANK, new Habits(2, false, true, 2))
-        .reachesMark("thinned a vote", "asked in a leader's place")
+            "participant.refines-shard.partial-gc",
+            ShardWorkloads.BANK,
+            new Habits(2, false, true, 2))
+        .reachesMark("thinned a vote")
         .search(Search.deep(STORMY, 40, 800));
   }
 
   private static Check steps() {
     return ShardScenario.of(ParticipantPieces.TIGHT, 2, 1)
         .agingUpTo(Integer.MAX_VALUE)
-        .withUpkeep()
+        .collectingEarly()
         .allReal("participant.progress.stepped", ShardWorkloads.LONG_LIVED, THOROUGH)
         .clockReadings(ShardWorkloads.DEADLINE_MILLIS - 1, ShardWorkloads.DEADLINE_MILLIS + 1)
         .invariant("an id is kept for its time", ShardStates::idsAreKeptLongEnough)

@@ -7,11 +7,13 @@ import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.ops.OpFailure;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
+import dev.piecewise.store.participant.StoredVote;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -33,11 +35,15 @@ final class IsolationRules {
     }
 
     boolean onlyAddsTo(Bytes key) {
-      return on(key).stream().allMatch(Op.Add.class::isInstance);
+      return on(key).stream().allMatch(op -> op instanceof Op.Add || op instanceof Op.IfNumber);
+    }
+
+    boolean onlyAddsEntriesTo(Bytes key) {
+      return on(key).stream().allMatch(Op.AddEntry.class::isInstance);
     }
 
     long sumOn(Bytes key) {
-      return on(key).stream().mapToLong(op -> ((Op.Add) op).delta()).sum();
+      return on(key).stream().mapToLong(op -> op instanceof Op.Add add ? add.delta() : 0).sum();
     }
   }
 
@@ -46,12 +52,13 @@ final class IsolationRules {
   static void check(
       Transition step,
       List<ShardRow.Prepared> undecided,
+      Map<AttemptId, StoredVote> votes,
       Map<Bytes, Object> rows,
       SlotRange slots) {
     var holders = new ArrayList<Holder>();
     var claimed = new HashSet<Bytes>();
     for (ShardRow.Prepared held : undecided) {
-      Vote vote = KnownRows.voteIn(rows.get(RowKeys.vote(held.attempt())));
+      Vote vote = votes.containsKey(held.attempt()) ? votes.get(held.attempt()).vote() : null;
       step.require(
           vote != null && !(vote instanceof Vote.No),
           "an attempt that holds keys has its vote on record",
@@ -95,7 +102,8 @@ final class IsolationRules {
     for (Holder other : holders) {
       if (!other.row().equals(holder.row()) && other.mayWrite(key)) {
         step.require(
-            holder.onlyAddsTo(key) && other.onlyAddsTo(key),
+            (holder.onlyAddsTo(key) && other.onlyAddsTo(key))
+                || (holder.onlyAddsEntriesTo(key) && other.onlyAddsEntriesTo(key)),
             "attempts share a key only to read it, or to add to it",
             holder.row(),
             other.row());

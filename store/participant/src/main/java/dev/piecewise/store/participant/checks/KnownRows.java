@@ -2,9 +2,12 @@ package dev.piecewise.store.participant.checks;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
-import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.participant.CommittedYes;
+import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
+import dev.piecewise.store.participant.StoredVote;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,7 +16,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The rows that a leader has read or written in its reign. Of any other it can know nothing. */
+/**
+ * The rows that a leader has read or written in its leadership. Of any other it can know nothing.
+ */
 final class KnownRows {
   /** As of the last write that was acknowledged. */
   final NavigableMap<Bytes, Object> committed = new TreeMap<>();
@@ -42,6 +47,16 @@ final class KnownRows {
     apply(write, latest);
   }
 
+  /** A copy, as {@link CommittedYes#resolve} gives it. */
+  static NavigableMap<Bytes, Object> resolved(NavigableMap<Bytes, Object> rows) {
+    var copy = new TreeMap<>(rows);
+    if (rows.get(RowKeys.COMMITTED_ROWS) instanceof ShardRow.CommittedRows committed) {
+      copy.replaceAll(
+          (key, value) -> CommittedYes.resolve(new Disk.Row(key, value), committed).value());
+    }
+    return copy;
+  }
+
   static <T> List<T> all(Map<Bytes, Object> rows, Class<T> type) {
     var found = new ArrayList<T>();
     for (Object row : rows.values()) {
@@ -57,13 +72,12 @@ final class KnownRows {
     return found.isEmpty() ? new ShardRow.Watermarks(0, 0, 0) : found.getFirst();
   }
 
-  /** The vote that a row holds, or null. */
-  static Vote voteIn(Object row) {
-    return switch (row) {
-      case ShardRow.VoteRecord whole -> whole.vote();
-      case ShardRow.AbridgedVote _ -> ShardRow.AbridgedVote.VOTE;
-      case null, default -> null;
-    };
+  /** A vote's own row comes last, and so counts for more than any other that has it. */
+  static Map<AttemptId, StoredVote> votes(NavigableMap<Bytes, Object> rows) {
+    var votes = new TreeMap<AttemptId, StoredVote>();
+    rows.forEach(
+        (key, value) -> StoredVote.in(key, value).forEach(it -> votes.put(it.attempt(), it)));
+    return votes;
   }
 
   private static void apply(Table.Write write, NavigableMap<Bytes, Object> rows) {

@@ -11,6 +11,7 @@ import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.shard.model.AnyDirectory;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.model.TableModel;
+import dev.piecewise.store.participant.CommittedYes;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
@@ -88,15 +89,12 @@ record OwnershipStates(ShardMap founding) {
 
   /** Those in its history, and those that it has yet to decide. */
   private static Stream<Bytes> idsOfPartsIn(TableModel table) {
-    return table.committed().rows().stream()
+    return CommittedYes.resolve(table.committed().rows()).stream()
         .flatMap(
             row ->
-                switch (row.value()) {
-                  case ShardRow.CommittedParts(var parts) ->
-                      parts.stream().map(ShardRow.CommittedPart::id);
-                  case ShardRow.Prepared held -> held.part().claim().stream().map(it -> it.id());
-                  default -> Stream.<Bytes>empty();
-                });
+                row.value() instanceof ShardRow.Prepared held
+                    ? held.part().claim().stream().map(it -> it.id())
+                    : ShardRow.historyIn(row.value()).stream().map(ShardRow.CommittedPart::id));
   }
 
   private long undatedIdsIn(TableModel table) {

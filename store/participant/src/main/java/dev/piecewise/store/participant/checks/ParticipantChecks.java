@@ -15,6 +15,8 @@ public final class ParticipantChecks implements Suite {
             ShardExhaustiveChecks.all(),
             ShardRandomChecks.all(),
             SplitChecks.all(),
+            StreamChecks.all(),
+            HoldChecks.all(),
             HousekeepingChecks.all(),
             RecoveryChecks.all())
         .flatMap(List::stream)

@@ -14,7 +14,6 @@ import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.TableContents;
 import dev.piecewise.store.contracts.table.model.TablePieces;
 import dev.piecewise.store.participant.ClockPoll;
-import dev.piecewise.store.participant.FollowerRelay;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.ParticipantSettings;
 import dev.piecewise.store.participant.RecoveryPointFetcher;
@@ -34,6 +33,10 @@ public final class ParticipantPieces {
 
   static final int GENERATIONS_KEPT = 1;
 
+  /** Votes are collected one by one only once forgetting is later than it is without faults. */
+  private static final ParticipantSettings.Upkeep UPKEEP =
+      new ParticipantSettings.Upkeep(ANY, 3, 2);
+
   /** The fewest states: no limit is met, and no advice is given unasked. */
   public static final ParticipantSettings PLAIN = plain(64);
 
@@ -44,7 +47,8 @@ public final class ParticipantPieces {
           new ParticipantSettings.Patience(ANY, 2, 2, 6, 2),
           new ParticipantSettings.Copying(2, 200, 400, 1, Duration.ZERO, ANY),
           ANY,
-          Optional.empty());
+          Optional.empty(),
+          UPKEEP);
 
   /** A copy takes several pages, but slots can be given up with any amount of work in hand. */
   public static final ParticipantSettings ROOMY =
@@ -53,7 +57,8 @@ public final class ParticipantPieces {
           TIGHT.patience(),
           new ParticipantSettings.Copying(3, 1 << 20, 1 << 20, 1, Duration.ZERO, ANY),
           ANY,
-          Optional.empty());
+          Optional.empty(),
+          UPKEEP);
 
   /** A few values use up its memory, and a copy pauses between pages. */
   static final ParticipantSettings FRUGAL =
@@ -62,7 +67,20 @@ public final class ParticipantPieces {
           TIGHT.patience(),
           new ParticipantSettings.Copying(2, 200, 400, 1, ANY, ANY),
           ANY,
-          Optional.empty());
+          Optional.empty(),
+          UPKEEP);
+
+  /** Nothing is off: ids age, votes are collected early, clients are advised, and copies pause. */
+  public static final ParticipantSettings COMPLETE =
+      aging(
+          collectingEarly(
+              new ParticipantSettings(
+                  TIGHT.limits(),
+                  TIGHT.patience(),
+                  FRUGAL.copying(),
+                  ANY,
+                  Optional.empty(),
+                  UPKEEP)));
 
   private ParticipantPieces() {}
 
@@ -73,7 +91,8 @@ public final class ParticipantPieces {
         new ParticipantSettings.Patience(ANY, 1, 1, 2, 4),
         new ParticipantSettings.Copying(64, 1 << 20, 1 << 20, 1, Duration.ZERO, ANY),
         ANY,
-        Optional.empty());
+        Optional.empty(),
+        UPKEEP);
   }
 
   /** The same settings, with ids and deleted keys kept for one generation. */
@@ -84,20 +103,21 @@ public final class ParticipantPieces {
         participantSettings.copying(),
         participantSettings.forgettingPeriod(),
         Optional.of(new ParticipantSettings.Retention(ANY, GENERATIONS_KEPT, ANY)),
-        participantSettings.upkeep(),
-        participantSettings.keepsHistory());
+        participantSettings.upkeep());
   }
 
-  /** The same settings, with timers of two steps, and thinning as soon as forgetting stalls. */
-  public static ParticipantSettings withUpkeep(ParticipantSettings participantSettings) {
+  /**
+   * The same settings, with timers of two steps, and partial collection as soon as forgetting
+   * stalls.
+   */
+  public static ParticipantSettings collectingEarly(ParticipantSettings participantSettings) {
     return new ParticipantSettings(
         participantSettings.limits(),
         participantSettings.patience(),
         participantSettings.copying(),
         participantSettings.forgettingPeriod(),
         participantSettings.retention(),
-        Optional.of(new ParticipantSettings.Upkeep(ANY.dividedBy(2), 1)),
-        participantSettings.keepsHistory());
+        new ParticipantSettings.Upkeep(ANY.dividedBy(2), 1, 1));
   }
 
   /** A shard's participants, one on each of its nodes. They need a table of the shard's name. */
@@ -188,8 +208,7 @@ public final class ParticipantPieces {
           lineage.and(
               onTable(map, child, participantSettings, TableContents.EMPTY, instantFetchers));
     }
-    return lineage.hide(
-        Table.REPLICA, Table.CLIENT, SplitTransfer.PEER, ClockPoll.REPLICA, FollowerRelay.REPLICA);
+    return lineage.hide(Table.REPLICA, Table.CLIENT, SplitTransfer.PEER, ClockPoll.REPLICA);
   }
 
   /** What a model stands for: participants on a model of their table, with the same keys. */

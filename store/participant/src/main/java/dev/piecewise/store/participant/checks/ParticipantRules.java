@@ -5,7 +5,6 @@ import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.participant.FollowerRelay;
 import dev.piecewise.store.participant.Participant;
 
 /**
@@ -25,19 +24,20 @@ final class ParticipantRules implements StepRules {
 
   @Override
   public void check(Transition step) {
-    Object input = step.received() instanceof FollowerRelay.Answer(var it) ? it : step.received();
+    Object input = step.received();
     forced |=
         input instanceof Reconciliation.Order
             || input instanceof Table.Torn
-            || (input instanceof Table.BecameLeader reign && reign.start().forcedAt() != 0);
+            || (input instanceof Table.BecameLeader leadership
+                && leadership.start().forcedAt() != 0);
     if (forced || input instanceof Table.Closing) {
       return;
     }
     evidence.note(input);
-    if (input instanceof Table.BecameLeader reign) {
+    if (input instanceof Table.BecameLeader leadership) {
       rows = new KnownRows();
-      answers = new AnswerRules(reign.start().position(), rows);
-      writes = new WriteRules(reign.start(), rows, evidence);
+      answers = new AnswerRules(leadership.start().position(), rows);
+      writes = new WriteRules(leadership.start(), rows, evidence);
     } else if (input instanceof Table.BecameFollower) {
       rows = null;
       answers = null;

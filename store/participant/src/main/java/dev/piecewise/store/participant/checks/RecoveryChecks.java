@@ -9,6 +9,7 @@ import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.ops.Expiry;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Resharding;
@@ -20,6 +21,7 @@ import dev.piecewise.store.contracts.shard.model.ShardWorkItem;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.TableContents;
+import dev.piecewise.store.participant.CommittedYes;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.ShardRow;
 import dev.piecewise.store.participant.checks.RecoveryEnvironment.Loss;
@@ -43,11 +45,13 @@ final class RecoveryChecks {
     return List.of(
         orphans(),
         uncertainId(),
+        fence(),
         afterSplits(),
         duringASplit(),
+        holds(),
         lostTopology(),
         healthy(),
-        upgraded());
+        inheritedHistory());
   }
 
   private static Check orphans() {
@@ -66,6 +70,20 @@ final class RecoveryChecks {
             view -> world(view).markedIdsStayUncertain())
         .reachesMark("marked an id as uncertain", "resolved to commit")
         .search(Search.deep(BOUNDS, 300, 400));
+  }
+
+  /** See {@link FenceOperator} for what must hold. */
+  private static Check fence() {
+    ShardMap map = ShardMap.even(List.of(List.of(0), List.of(10)));
+    return assemble("fence", Loss.WITH_A_FENCE, map, List.of(), ShardWorkloads.CUT)
+        .reachesMark("resolved to commit", "reopened its slots")
+        .reaches(
+            "a child marks an id behind the fence",
+            view ->
+                world(view)
+                    .valuesOf(FIRST_CHILD, ShardRow.OutcomeRecord.class)
+                    .anyMatch(it -> it.outcome().isUncertain()))
+        .search(Search.deep(BOUNDS, 300, 600));
   }
 
   private static Check afterSplits() {
@@ -91,6 +109,19 @@ final class RecoveryChecks {
         .search(Search.deep(BOUNDS, 2_000, 500));
   }
 
+  /** A child that adopts part of a copy may have a hold, but not yet its row of the index. */
+  private static Check holds() {
+    return recovering(
+            "holds",
+            Loss.AFTER_THE_SPLITS,
+            2,
+            List.of(HoldChecks.AUTHORIZE),
+            ShardWorkloads.CUT,
+            ShardWorkloads.SECOND_CUT)
+        .reachesMark("adopted slots", "repeated a split that the table lost")
+        .search(Search.deep(BOUNDS, 300, 1_000));
+  }
+
   private static Check lostTopology() {
     return recovering(
             "lost-topology",
@@ -105,7 +136,7 @@ final class RecoveryChecks {
   /** No table goes back, leaders are deposed, and the operator runs the command at any time. */
   private static Check healthy() {
     ShardMap map = ShardMap.even(List.of(List.of(0, 1), List.of(10, 11)));
-    return assemble("healthy", Loss.NEVER, false, map, ShardWorkloads.SPLIT_IDS, ShardWorkloads.CUT)
+    return assemble("healthy", Loss.NEVER, map, ShardWorkloads.SPLIT_IDS, ShardWorkloads.CUT)
         .invariant("nothing is repaired or decided", RecoveryChecks::nothingIsRepaired)
         .invariant("what is forgotten is sealed everywhere", RecoveryChecks::sealsAreInPlace)
         .reaches("the command ends", view -> world(view).progress().done())
@@ -113,11 +144,10 @@ final class RecoveryChecks {
         .search(Search.deep(BOUNDS.mishaps(6), 200, 800));
   }
 
-  /** Each replica may be told to keep a history, at any time. */
-  private static Check upgraded() {
+  private static Check inheritedHistory() {
     ShardMap map = ShardMap.even(List.of(List.of(0, 1), List.of(10)));
     return assemble(
-            "upgraded", Loss.NEVER, true, map, ShardWorkloads.STRADDLING_IDS, ShardWorkloads.CUT)
+            "inherited-history", Loss.NEVER, map, ShardWorkloads.STRADDLING_IDS, ShardWorkloads.CUT)
         .reaches(
             "a child has a history",
             view ->
@@ -132,7 +162,7 @@ final class RecoveryChecks {
       String name, Loss loss, int shards, List<ShardWorkItem> errands, Integer... cuts) {
     ShardMap map =
         ShardMap.even(IntStream.range(0, shards).mapToObj(it -> List.of(10 * it)).toList());
-    return assemble(name, loss, false, map, errands, cuts)
+    return assemble(name, loss, map, errands, cuts)
         .patience(30_000)
         .finishes(
             "each slot has one owner, no key is locked, and every vote is forgotten",
@@ -140,12 +170,8 @@ final class RecoveryChecks {
   }
 
   private static Check assemble(
-      String name,
-      Loss loss,
-      boolean upgrades,
-      ShardMap map,
-      List<ShardWorkItem> errands,
-      Integer... cuts) {
+      String name, Loss loss, ShardMap map, List<ShardWorkItem> errands, Integer... cuts) {
+
     List<ShardMap.Owner> children =
         IntStream.range(0, cuts.length)
             .mapToObj(
@@ -155,10 +181,14 @@ final class RecoveryChecks {
     var addresses = new ArrayList<Ref<?>>();
     addresses.add(Resharding.DIRECTOR.at(RecoveryEnvironment.OPERATORS_NODE));
     addresses.add(Reconciliation.RECONCILER.at(RecoveryEnvironment.OPERATORS_NODE));
+    if (loss == Loss.WITH_A_FENCE) {
+      addresses.add(FenceOperator.CLIENT);
+    }
     shards.forEach(
         it -> it.nodes().forEach(node -> addresses.add(Table.REPLICA.at(node, it.name()))));
     var opening = new TreeMap<Integer, TableContents>();
-    map.ranges().forEach(range -> opening.put(range.owner().shard(), openingOf(range.slots())));
+    map.ranges()
+        .forEach(range -> opening.put(range.owner().shard(), openingOf(range.slots(), loss)));
     Piece participants =
         shards.stream()
             .map(shard -> ParticipantPieces.reconciled(map, shard, ParticipantPieces.ROOMY))
@@ -176,8 +206,7 @@ final class RecoveryChecks {
                         loss,
                         loss == Loss.WITH_A_LISTED_ID
                             ? List.of(ShardWorkloads.DATED_ID)
-                            : List.of(),
-                        upgrades),
+                            : List.of()),
                 addresses)
             .and(ShardPieces.anyCoordinator(COORDINATORS_NODE, map, errands, PERSISTENT));
     Integer[] nodes = shards.stream().flatMap(it -> it.nodes().stream()).toArray(Integer[]::new);
@@ -193,10 +222,14 @@ final class RecoveryChecks {
             view -> view.all(Participant.class).stream().allMatch(RecoveryChecks::keepsToTopology));
   }
 
-  private static TableContents openingOf(SlotRange slots) {
+  private static TableContents openingOf(SlotRange slots, Loss loss) {
     var cells = new TreeMap<>(ShardWorkloads.OPENING);
     cells.keySet().removeIf(key -> !slots.contains(Slots.of(key)));
-    return TableContents.of(Participant.rowsOf(cells));
+    var rows = Participant.rowsOf(cells);
+    if (loss == Loss.WITH_A_FENCE) {
+      rows.putAll(FenceOperator.oldRows(slots));
+    }
+    return TableContents.of(rows);
   }
 
   /** A child has its slots before the topology says so, and they then lie in its parent's range. */
@@ -211,7 +244,11 @@ final class RecoveryChecks {
         && world.topology().ranges().stream().allMatch(range -> isServedWhole(range, view))
         && ShardStates.serving(view) == world.topology().ranges().size()
         && Stream.of(
-                ShardRow.Prepared.class, ShardRow.VoteRecord.class, ShardRow.FinalSplitChunk.class)
+                ShardRow.Prepared.class,
+                ShardRow.VoteRecord.class,
+                CommittedYes.class,
+                ShardRow.VotePack.class,
+                ShardRow.FinalSplitChunk.class)
             .allMatch(type -> world.values(type).findAny().isEmpty());
   }
 
@@ -223,7 +260,16 @@ final class RecoveryChecks {
         view.at(Shard.at(range.owner().nodes().getFirst(), shard), Participant.class);
     List<Disk.Row> rows = world.rowsOf(shard);
     var cells = world.valuesOf(shard, ShardRow.Data.class).map(ShardRow.Data::cell).toList();
+    long earliestMillis =
+        world
+            .valuesOf(shard, ShardRow.EarliestExpiry.class)
+            .mapToLong(it -> it.atMillis())
+            .findAny()
+            .orElse(Expiry.NEVER);
     return leader.servedSlots().equals(Optional.of(range.slots()))
+        && cells.stream().allMatch(cell -> cell.endMillis() >= earliestMillis)
+        && world.valuesOf(shard, ShardRow.Due.class).count()
+            >= cells.stream().filter(cell -> cell.expiry().isPresent()).count()
         && rows.stream()
             .allMatch(row -> Participant.slotOf(row).stream().allMatch(range.slots()::contains))
         && world.valuesOf(shard, ShardRow.KeyCount.class).mapToLong(ShardRow.KeyCount::keys).sum()

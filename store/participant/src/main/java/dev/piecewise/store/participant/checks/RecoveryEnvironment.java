@@ -11,10 +11,12 @@ import dev.piecewise.machine.SharedModel;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.TableContents;
 import dev.piecewise.store.contracts.table.model.TableModel;
+import dev.piecewise.store.participant.CommittedYes;
 import dev.piecewise.store.participant.OrphanResolver;
 import dev.piecewise.store.participant.Reconciler;
 import dev.piecewise.store.participant.RowKeys;
@@ -43,6 +45,8 @@ final class RecoveryEnvironment implements SharedModel<Object> {
     AFTER_VOTES_ARE_FORGOTTEN,
     /** While a shard holds an attempt. The operator then lists an id. */
     WITH_A_LISTED_ID,
+    /** The tables are from before version 3. The operator raises a fence, and a split follows. */
+    WITH_A_FENCE,
     DURING_A_SPLIT,
     AFTER_THE_SPLITS,
     /** The topology goes back too, to before the splits, and the children are gone with it. */
@@ -75,9 +79,6 @@ final class RecoveryEnvironment implements SharedModel<Object> {
 
   private final SortedSet<Bytes> marked = new TreeSet<>();
 
-  /** The replicas whose nodes have yet to learn that the cluster's version has risen. */
-  private final List<Ref<Reconciliation.Order>> toUpgrade = new ArrayList<>();
-
   private ShardMap topology;
   private long epoch;
 
@@ -86,6 +87,7 @@ final class RecoveryEnvironment implements SharedModel<Object> {
 
   private boolean lost;
   private final Reconciler reconciler = new Reconciler();
+  private final FenceOperator fence = new FenceOperator();
 
   /** Whether the operator's command is running. */
   private boolean reconciling;
@@ -96,8 +98,7 @@ final class RecoveryEnvironment implements SharedModel<Object> {
       List<ShardMap.Owner> children,
       List<Integer> cuts,
       Loss loss,
-      List<Bytes> listed,
-      boolean upgrades) {
+      List<Bytes> listed) {
     this.listed = new ArrayList<>(listed);
     this.founding = founding;
     this.children = children;
@@ -108,9 +109,6 @@ final class RecoveryEnvironment implements SharedModel<Object> {
       TableContents tableContents = opening.getOrDefault(shard.shard(), TableContents.EMPTY);
       tables.put(shard.shard(), new TableModel(shard.name(), shard.nodes(), tableContents));
       histories.put(shard.shard(), new ArrayList<>(List.of(TableContents.EMPTY)));
-      if (upgrades) {
-        shard.nodes().forEach(node -> toUpgrade.add(Reconciliation.at(node, shard.shard())));
-      }
     }
   }
 
@@ -154,7 +152,10 @@ final class RecoveryEnvironment implements SharedModel<Object> {
   }
 
   <T> Stream<T> valuesOf(int shard, Class<T> type) {
-    return rowsOf(shard).stream().map(Disk.Row::value).filter(type::isInstance).map(type::cast);
+    return CommittedYes.resolve(rowsOf(shard)).stream()
+        .map(Disk.Row::value)
+        .filter(type::isInstance)
+        .map(type::cast);
   }
 
   /** The values in the tables of all the topology's shards. */
@@ -177,6 +178,7 @@ final class RecoveryEnvironment implements SharedModel<Object> {
         }
         tables.get(shard).receive(request, context);
       }
+      case Shard.Voted answer -> fence.hear(answer);
       case Reconciliation.Input input -> reconciler.receive(input, context);
       case Resharding.SplitDone done when split != null && split.epoch() == done.epoch() -> {
         int last = topology.rangeOf(split.at()).last();
@@ -217,17 +219,18 @@ final class RecoveryEnvironment implements SharedModel<Object> {
         });
     if (split != null) {
       actions.will("order the split", this::orderSplit);
-    } else if (!plannedSplits.isEmpty() && !lost) {
+    } else if (!plannedSplits.isEmpty() && (loss == Loss.WITH_A_FENCE ? fence.isRaised() : !lost)) {
       actions.may("begin a split", _ -> beginSplit(plannedSplits.removeFirst()));
     }
-    if (!toUpgrade.isEmpty()) {
-      actions.may("raise a node's version", this::upgrade);
-    }
+
     if (!lost && mayLoseData()) {
       actions.may("lose data", this::loseData);
     }
     if (lost && !listed.isEmpty()) {
       actions.will("mark an id as uncertain", this::markUncertain);
+    }
+    if (lost && surviving.isEmpty() && loss == Loss.WITH_A_FENCE) {
+      fence.offer(actions, this);
     }
     if (surviving.isEmpty()) {
       offerOperator(actions);
@@ -254,14 +257,15 @@ final class RecoveryEnvironment implements SharedModel<Object> {
       case NEVER -> false;
       case AFTER_VOTES_ARE_FORGOTTEN -> forgottenBelow() > 0;
       case WITH_A_LISTED_ID -> values(ShardRow.Prepared.class).findAny().isPresent();
-      case DURING_A_SPLIT -> split != null && parcelsTakenBy(split.child()) > 0;
+      case WITH_A_FENCE -> values(ShardRow.OutcomeRecord.class).count() > 1;
+      case DURING_A_SPLIT -> split != null && chunksTakenBy(split.child()) > 0;
       case AFTER_THE_SPLITS, WITH_THE_TOPOLOGY -> split == null && plannedSplits.isEmpty();
     };
   }
 
-  private long parcelsTakenBy(ShardMap.Owner child) {
+  private long chunksTakenBy(ShardMap.Owner child) {
     return valuesOf(child.shard(), ShardRow.LastReceivedChunk.class)
-        .mapToLong(lastReceivedChunk -> lastReceivedChunk.taken().parcel())
+        .mapToLong(lastReceivedChunk -> lastReceivedChunk.taken().chunk())
         .sum();
   }
 
@@ -296,11 +300,6 @@ final class RecoveryEnvironment implements SharedModel<Object> {
     var order = new Reconciliation.MarkUncertain(List.of(id));
     Context operator = step.at(Reconciliation.RECONCILER.at(OPERATORS_NODE));
     owner.nodes().forEach(node -> operator.send(Reconciliation.at(node, owner.shard()), order));
-  }
-
-  private void upgrade(ModelContext step) {
-    Ref<Reconciliation.Order> replica = toUpgrade.remove(step.choose(toUpgrade.size()));
-    step.at(replica.as(Table.REPLICA)).send(replica, new Reconciliation.KeepHistory());
   }
 
   private void force(int shard, ModelContext step) {

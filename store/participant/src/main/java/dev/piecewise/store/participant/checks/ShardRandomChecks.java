@@ -94,6 +94,7 @@ final class ShardRandomChecks {
         .reaches(
             "three attempts hold keys on a shard", view -> ShardStates.mostUndecided(view) >= 3)
         .reachesMark("resolved to commit", "asked about a forgotten attempt", "overloaded")
+        .reachesMark("filled a pack of votes", "found a vote in a pack")
         .drawingSettings()
         .search(Search.deep(STORMY, 2_000, 800));
   }
@@ -265,7 +266,7 @@ final class ShardRandomChecks {
         .search(Search.deep(Bounds.standard().timers(timers).mishaps(0), 3_000, 80));
   }
 
-  /** Real fellows settle far more often than models, which may. */
+  /** Real peers settle far more often than models, which may. */
   private static Check dean() {
     return ShardScenario.of(TIGHT, 2, 1, 1)
         .refinementBesideReal("participant.refines-shard.dean", ShardWorkloads.BANK, MEASURED)

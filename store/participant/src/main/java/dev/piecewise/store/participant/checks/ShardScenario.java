@@ -14,6 +14,7 @@ import dev.piecewise.store.participant.ParticipantSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -60,11 +61,10 @@ record ShardScenario(
         map, settings, aging, SplitScenario.of(first(), habits, replicas, cuts), instantFetchers);
   }
 
-  /** The same with what keeps forgetting going through long faults. */
-  ShardScenario withUpkeep() {
-    var thinning = new ShardModel.Aging(aging.generationsKept(), aging.lastGeneration(), true);
+  /** See {@link ParticipantPieces#collectingEarly}. */
+  ShardScenario collectingEarly() {
     return new ShardScenario(
-        map, ParticipantPieces.withUpkeep(settings), thinning, descent, instantFetchers);
+        map, ParticipantPieces.collectingEarly(settings), aging, descent, instantFetchers);
   }
 
   /** The same while the first shard is also moved, twice. */
@@ -79,8 +79,7 @@ record ShardScenario(
 
   /** The first shard is real, and must refine the model that stands in for the others. */
   Check refinement(String name, List<ShardWorkItem> errands, AnyCoordinator.Habits habits) {
-    return refinement(
-        name, drivers(errands, habits), fellow -> model(fellow, ShardModel.Aging.NONE));
+    return refinement(name, drivers(errands, habits), peer -> model(peer, ShardModel.Aging.NONE));
   }
 
   /**
@@ -104,18 +103,28 @@ record ShardScenario(
 
   /** Every shard is real. Progress is checked this way, since it cannot be assumed in a circle. */
   Check allReal(String name, List<ShardWorkItem> errands, AnyCoordinator.Habits habits) {
-    Piece shards = map.owners().stream().map(this::real).reduce(Piece::and).orElseThrow();
+    return allReal(name, errands, habits, UnaryOperator.identity());
+  }
+
+  /** The same, under further monitors. */
+  Check allReal(
+      String name,
+      List<ShardWorkItem> errands,
+      AnyCoordinator.Habits habits,
+      UnaryOperator<Piece> watch) {
+    Piece shards =
+        watch.apply(map.owners().stream().map(this::real).reduce(Piece::and).orElseThrow());
     return watched(name)
         .of(ShardPieces.promising(shards, ShardWorkloads.OPENING))
         .within(drivers(errands, habits))
         .faults(faults(map.owners().stream().flatMap(it -> lineageOf(it).stream()).toList()));
   }
 
-  private Check refinement(String name, Piece drivers, Function<ShardMap.Owner, Piece> fellow) {
+  private Check refinement(String name, Piece drivers, Function<ShardMap.Owner, Piece> peer) {
     return watched(name)
         .of(real(first()))
         .refines(model(first(), aging))
-        .within(map.owners().stream().skip(1).map(fellow).reduce(drivers, Piece::and))
+        .within(map.owners().stream().skip(1).map(peer).reduce(drivers, Piece::and))
         .faults(faults(lineageOf(first())));
   }
 

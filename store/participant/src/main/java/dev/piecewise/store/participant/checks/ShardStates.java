@@ -11,6 +11,7 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.TableContents;
 import dev.piecewise.store.contracts.table.model.TableModel;
+import dev.piecewise.store.participant.CommittedYes;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
@@ -49,7 +50,7 @@ public final class ShardStates {
 
   /**
    * The values that a table answers for. Slots that are on their way count with the parent until
-   * the child has them, as they will be then: the child's copy, and on it the last parcel.
+   * the child has them, as they will be then: the child's copy, and on it the last chunk.
    */
   private static List<Object> holdings(TableModel table, View view) {
     if (!hasSlots(table)) {
@@ -67,7 +68,7 @@ public final class ShardStates {
             .gifts()
             .getLast();
     var holdings = new ArrayList<>();
-    for (Disk.Row row : table.committed().rows()) {
+    for (Disk.Row row : CommittedYes.resolve(table.committed().rows())) {
       if (Participant.slotOf(row).stream().noneMatch(gift.slots()::contains)) {
         holdings.add(row.value());
       }
@@ -166,8 +167,13 @@ public final class ShardStates {
 
   static boolean everyVoteIsForgotten(View view) {
     return isQuiet(view)
-        && rows(view, ShardRow.VoteRecord.class).findAny().isEmpty()
-        && rows(view, ShardRow.AbridgedVote.class).findAny().isEmpty();
+        && Stream.of(
+                ShardRow.VoteRecord.class,
+                ShardRow.AbridgedVote.class,
+                ShardRow.Prepared.class,
+                CommittedYes.class,
+                ShardRow.VotePack.class)
+            .allMatch(type -> rows(view, type).findAny().isEmpty());
   }
 
   /** The table has to agree: a participant also serves while the news is on its way to it. */
@@ -235,12 +241,12 @@ public final class ShardStates {
   }
 
   /** A child gets a census with its slots. Until then its rows are an unfinished copy. */
-  private static boolean hasSlots(TableModel table) {
+  static boolean hasSlots(TableModel table) {
     return values(table).anyMatch(ShardRow.KeyCount.class::isInstance);
   }
 
   private static Stream<Object> values(TableModel table) {
-    return table.committed().rows().stream().map(Disk.Row::value);
+    return CommittedYes.resolve(table.committed().rows()).stream().map(Disk.Row::value);
   }
 
   private static <T> Stream<T> only(Class<T> type, Stream<Object> values) {

@@ -193,7 +193,7 @@ final class SplitChecks {
     Search toMark = Search.deep(bounds, 100_000, 600);
     return ShardScenario.of(ROOMY, 2, 1)
         .splitting(INSISTS, 1, ShardWorkloads.CUT)
-        .withUpkeep()
+        .collectingEarly()
         .allReal(
             "participant.split.resumed", ShardWorkloads.repeated(ShardWorkloads.SPLIT_BANK), STEADY)
         .invariant("money is conserved", ShardStates::moneyIsConserved)
@@ -207,8 +207,7 @@ final class SplitChecks {
   /** Whichever side goes back later, the other can name the ids that have written on both. */
   private static Check history() {
     ShardScenario scenario =
-        ShardScenario.of(ROOMY.keepingHistory(true), 2, 1)
-            .splitting(INSISTS, 1, ShardWorkloads.CUT);
+        ShardScenario.of(ROOMY, 2, 1).splitting(INSISTS, 1, ShardWorkloads.CUT);
     return scenario
         .allReal("participant.split.history", ShardWorkloads.STRADDLING_IDS, ERRATIC)
         .invariant(

@@ -5,6 +5,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.log.LeadershipStart;
 import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.ops.Expiry;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.ops.TransactionIds;
@@ -16,13 +17,17 @@ import dev.piecewise.store.contracts.shard.SlotWatermarks;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.participant.CommittedYes;
 import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
+import dev.piecewise.store.participant.StoredVote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** What each write of a leader may change, and what it must: part of {@link ParticipantRules}. */
@@ -40,6 +45,9 @@ final class WriteRules {
 
   private SlotRange firstServed;
 
+  /** The keys that the end of a key may change in the latest write. The shard's model says when. */
+  private final Set<Bytes> mayBeEnded = new TreeSet<>();
+
   WriteRules(LeadershipStart start, KnownRows rows, DecisionEvidence evidence) {
     shard = start.position().shard();
     dependencies = new ArrayList<>(start.dependencies());
@@ -56,25 +64,31 @@ final class WriteRules {
   }
 
   void check(Transition step, Table.Write write) {
-    var before = new TreeMap<>(rows.latest);
+    NavigableMap<Bytes, Object> before = KnownRows.resolved(rows.latest);
     rows.send(write);
     dependencies.addAll(write.dependencies());
     // Until then it may be a child, which writes whatever its parent sends.
     if (served == null) {
       return;
     }
+    NavigableMap<Bytes, Object> after = KnownRows.resolved(rows.latest);
     var mayCommit = new ArrayList<Subtransaction>();
-    List<ShardRow.Prepared> holders = KnownRows.all(rows.latest, ShardRow.Prepared.class);
+    Map<AttemptId, StoredVote> votesBefore = KnownRows.votes(before);
+    Map<AttemptId, StoredVote> votes = KnownRows.votes(rows.latest);
+    List<ShardRow.Prepared> holders = KnownRows.all(after, ShardRow.Prepared.class);
     for (ShardRow.Prepared held : KnownRows.all(before, ShardRow.Prepared.class)) {
       if (!holders.contains(held)) {
-        checkDecision(step, held, before, mayCommit);
+        checkDecision(step, held, votesBefore.get(held.attempt()), before, mayCommit);
       }
     }
     for (Disk.Change change : write.changes()) {
-      if (change instanceof Disk.Put put && KnownRows.voteIn(put.value()) != null) {
-        checkVote(step, put, before, holders, mayCommit);
+      if (change instanceof Disk.Put(Bytes row, Object value)) {
+        for (StoredVote vote : StoredVote.in(row, value)) {
+          checkVote(step, vote, votesBefore.get(vote.attempt()), before, holders, mayCommit);
+        }
       }
     }
+    noteEnds(before, mayCommit);
     for (Disk.Change change : write.changes()) {
       switch (change) {
         case Disk.Put put -> checkPut(step, put, before.get(put.key()), mayCommit);
@@ -82,25 +96,33 @@ final class WriteRules {
         case Disk.DeleteRange _ -> {}
       }
     }
+    for (StoredVote old : votesBefore.values()) {
+      step.require(
+          votes.containsKey(old.attempt()) || mayBeGone(old),
+          "a vote stays on record until it is forgotten or collected",
+          old.attempt());
+    }
+    checkReuse(step, before, after);
     checkWatermarks(step, KnownRows.watermarks(before), holders);
-    IsolationRules.check(step, holders, rows.latest, served);
+    IsolationRules.check(step, holders, votes, rows.latest, served);
   }
 
   private void checkDecision(
       Transition step,
       ShardRow.Prepared held,
+      StoredVote vote,
       Map<Bytes, Object> before,
       List<Subtransaction> mayCommit) {
     boolean commit = evidence.allows(held, true, _ -> true);
     boolean abort = evidence.allows(held, false, _ -> true);
     step.require(
         commit || abort, "keys are held until a decision or the other votes are heard", held);
-    Predicate<LogDependency> cited = it -> it.shard() == shard || it.isImpliedBy(dependencies);
+    Predicate<LogDependency> isImplied = it -> it.shard() == shard || it.isImpliedBy(dependencies);
     step.require(
-        evidence.allows(held, true, cited) || evidence.allows(held, false, cited),
+        evidence.allows(held, true, isImplied) || evidence.allows(held, false, isImplied),
         "a decision is written with the positions of the votes that it follows from",
         held.attempt());
-    if (commit && KnownRows.voteIn(before.get(RowKeys.vote(held.attempt()))) instanceof Vote.Yes) {
+    if (commit && vote != null && vote.vote() instanceof Vote.Yes) {
       mayCommit.add(held.part());
       if (!abort) {
         held.part().within(served).ifPresent(part -> requireApplied(step, part, before));
@@ -131,19 +153,19 @@ final class WriteRules {
 
   private void checkVote(
       Transition step,
-      Disk.Put put,
+      StoredVote stored,
+      StoredVote earlier,
       Map<Bytes, Object> before,
       List<ShardRow.Prepared> holders,
       List<Subtransaction> mayCommit) {
-    AttemptId attempt = RowKeys.attemptIn(put.key());
-    Vote vote = KnownRows.voteIn(put.value());
-    Vote earlier = KnownRows.voteIn(before.get(put.key()));
+    AttemptId attempt = stored.attempt();
+    Vote vote = stored.vote();
     if (earlier != null) {
       step.require(
-          PeerShard.VoteKind.of(earlier) == PeerShard.VoteKind.of(vote),
+          PeerShard.VoteKind.of(earlier.vote()) == PeerShard.VoteKind.of(vote),
           "a logged vote never changes",
           attempt,
-          earlier,
+          earlier.vote(),
           vote);
       return;
     }
@@ -159,14 +181,77 @@ final class WriteRules {
     }
   }
 
+  /** Numbered rows and packs are reused, so what they had must have moved on. */
+  private void checkReuse(Transition step, Map<Bytes, Object> before, Map<Bytes, Object> after) {
+    before.forEach(
+        (row, value) -> {
+          // Of a row that is stale already, an earlier leader may have written the record.
+          if (value instanceof CommittedYes vote
+              && !isPacked(vote.attempt(), before)
+              && (isPacked(vote.attempt(), after) || !vote.equals(after.get(row)))) {
+            requireInHistory(step, vote);
+          } else if (value instanceof ShardRow.Prepared held && isPacked(held.attempt(), after)) {
+            requireInHistory(step, CommittedYes.of(held));
+          }
+        });
+  }
+
+  private void requireInHistory(Transition step, CommittedYes vote) {
+    step.require(
+        KnownRows.all(rows.latest, ShardRow.CommittedParts.class).stream()
+            .flatMap(row -> row.parts().stream())
+            .toList()
+            .containsAll(ShardRow.historyIn(vote)),
+        "a commit's record is in the history before its row is reused",
+        vote.attempt());
+  }
+
+  private static boolean isPacked(AttemptId attempt, Map<Bytes, Object> rows) {
+    return KnownRows.all(rows, ShardRow.VotePack.class).stream()
+        .flatMap(pack -> pack.votes().stream())
+        .anyMatch(vote -> vote.attempt().equals(attempt));
+  }
+
+  private boolean mayBeGone(StoredVote vote) {
+    return vote.attempt().stamp() < KnownRows.watermarks(rows.latest).forgottenBelow()
+        || KnownRows.all(rows.latest, ShardRow.PartialGcProgress.class).stream()
+            .flatMap(it -> it.stretches().stream())
+            .anyMatch(it -> it.drops(vote.attempt(), vote.slots()));
+  }
+
+  /** A key may also be given an expiry and ended by one write. */
+  private void noteEnds(Map<Bytes, Object> before, List<Subtransaction> mayCommit) {
+    mayBeEnded.clear();
+    before.forEach(
+        (row, value) -> {
+          if (value instanceof ShardRow.Data(VersionedValue cell)) {
+            cell.expiry().ifPresent(expiry -> noteEnd(RowKeys.keyIn(row), expiry));
+          }
+        });
+    for (Subtransaction part : mayCommit) {
+      for (Op op : part.ops()) {
+        if (op instanceof Op.ReturnAt(Bytes key, Expiry expiry)) {
+          noteEnd(key, expiry);
+        }
+      }
+    }
+  }
+
+  private void noteEnd(Bytes key, Expiry expiry) {
+    mayBeEnded.add(key);
+    expiry.returnTo().ifPresent(mayBeEnded::add);
+    expiry.entry().ifPresent(entry -> mayBeEnded.add(entry.key()));
+  }
+
   private void checkPut(Transition step, Disk.Put put, Object old, List<Subtransaction> mayCommit) {
     switch (put.value()) {
       case ShardRow.Data data -> {
         Bytes key = RowKeys.keyIn(put.key());
         step.require(
             mayCommit.stream()
-                .flatMap(part -> part.ops().stream())
-                .anyMatch(op -> op.key().equals(key) && OpEvaluator.mayWrite(op)),
+                    .flatMap(part -> part.ops().stream())
+                    .anyMatch(op -> op.key().equals(key) && OpEvaluator.mayWrite(op))
+                || mayBeEnded.contains(key),
             "a key changes only as an attempt that writes it commits",
             key,
             data);

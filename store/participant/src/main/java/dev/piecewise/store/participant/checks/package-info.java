@@ -1,2 +1,2 @@
-/** The participant's checks, against models of its table, its fellow shards and any coordinator. */
+/** The participant's checks, against models of its table, its peer shards and any coordinator. */
 package dev.piecewise.store.participant.checks;

@@ -3,9 +3,9 @@ package dev.piecewise.store.placement.checks;
 import dev.piecewise.checker.rules.StepRules;
 import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.placement.Identity;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
-import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.placement.DirectoryProtocol;
@@ -29,7 +29,7 @@ final class DirectoryRules implements StepRules {
   /** The topology that may be told, and the one that includes what the witness may lack. */
   private record Stored(Topology committed, Topology logged) {
     Stored with(List<Disk.Row> rows) {
-      Topology told = DirectoryRows.chartIn(rows, committed);
+      Topology told = DirectoryRows.topologyIn(rows, committed);
       Topology latest = told.epoch() >= logged.epoch() ? told : logged;
       for (Disk.Row row : rows) {
         latest = row.value() instanceof UnwitnessedChanges it ? told.with(it.changes()) : latest;
@@ -40,8 +40,8 @@ final class DirectoryRules implements StepRules {
 
   private final Topology founding;
 
-  /** Null until a reign has read its table. */
-  private Reign reign;
+  /** Null until a leadership has read its table. */
+  private Leadership leadership;
 
   DirectoryRules(Topology founding) {
     this.founding = founding;
@@ -50,18 +50,18 @@ final class DirectoryRules implements StepRules {
   @Override
   public void check(Transition step) {
     switch (step.received()) {
-      case Table.BecameLeader _, Table.BecameFollower _ -> reign = null;
-      case Table.Rows it when reign == null ->
-          reign = new Reign(new Stored(founding, founding).with(it.rows()));
+      case Table.BecameLeader _, Table.BecameFollower _ -> leadership = null;
+      case Table.Rows it when leadership == null ->
+          leadership = new Leadership(new Stored(founding, founding).with(it.rows()));
       case null, default -> {}
     }
-    if (reign != null) {
-      reign.note(step.received());
-      step.forEachSent((_, message) -> reign.check(step, message));
+    if (leadership != null) {
+      leadership.note(step.received());
+      step.forEachSent((_, message) -> leadership.check(step, message));
     }
   }
 
-  private static final class Reign {
+  private static final class Leadership {
     private final Deque<Stored> unacknowledged = new ArrayDeque<>();
     private Stored written;
     private long witnessed;
@@ -75,14 +75,14 @@ final class DirectoryRules implements StepRules {
     /** Whether a node has shown a topology, which may have tasks ended by another leader. */
     private boolean mayRecall;
 
-    Reign(Stored found) {
+    Leadership(Stored found) {
       written = found;
     }
 
     void note(Object input) {
       switch (input) {
         case Table.Written _ -> written = unacknowledged.removeFirst();
-        case Witness.Written it -> witnessed = Math.max(witnessed, it.record().topology().epoch());
+        case Identity.Written it -> witnessed = Math.max(witnessed, it.record().topology().epoch());
         case Table.MembersChanged it -> done.add(it.epoch());
         case Resharding.Moved it -> done.add(it.epoch());
         case Resharding.SplitDone it -> done.add(it.epoch());
@@ -96,12 +96,11 @@ final class DirectoryRules implements StepRules {
     void check(Transition step, Object message) {
       switch (message) {
         case Table.Write write -> checkWrite(step, write);
-        case Witness.Write write ->
+        case Identity.Put write ->
             step.require(
                 write.record().topology().epoch() <= written.logged().epoch(),
                 "the witness gets only a topology that is logged");
         case DirectoryProtocol.TopologyUpdate news -> requireCommitted(step, news);
-        case DirectoryProtocol.MarkOnRecord mark -> requireCommitted(step, mark.news());
         case Resharding.Move order -> checkMove(step, order.epoch(), order.members());
         case Table.ChangeMembers order -> checkMove(step, order.epoch(), order.members());
         case Resharding.Split order ->
@@ -153,8 +152,7 @@ final class DirectoryRules implements StepRules {
       Stored after = before.with(rows);
       unacknowledged.add(after);
       step.require(
-          after.committed().epoch() <= Math.max(before.committed().epoch(), witnessed)
-              || after.logged().witness().equals(Witness.NONE),
+          after.committed().epoch() <= Math.max(before.committed().epoch(), witnessed),
           "a change is committed only once the witness has it",
           after.committed().epoch());
       if (!mayRecall) {

@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Placement keeps zones, and leads away from slow nodes, whatever else happens meanwhile. */
+/** Placement keeps zones, whatever else happens meanwhile, and hears of slow nodes. */
 final class FaultDomainChecks {
   private static final int SLOW = 2;
 
@@ -53,17 +53,15 @@ final class FaultDomainChecks {
       int node = context.self().node();
       context.send(
           DirectoryProtocol.HOST.at(node),
-          new DirectoryProtocol.LoadReport(node, node == SLOW ? 100 : 0, 0, List.of()));
+          new DirectoryProtocol.LoadReport(node, node == SLOW, List.of()));
       start(context);
     }
   }
 
   static List<Check> all() {
     return List.of(
-        zonesKept(SPREAD),
-        zonesKept(SPREAD.stagingMoves()).reachesMark("newcomers caught up"),
-        zonesGivenLater(SPREAD),
-        zonesGivenLater(SPREAD.stagingMoves()).reachesMark("newcomers caught up"),
+        zonesKept(SPREAD).reachesMark("newcomers caught up"),
+        zonesGivenLater(SPREAD).reachesMark("newcomers caught up"),
         slowNode());
   }
 
@@ -85,32 +83,24 @@ final class FaultDomainChecks {
     List<TopologyChange> changes =
         List.of(new TopologyChange.Split(1, Optional.empty()), new TopologyChange.Drain(3));
     return check(
-        scenario.variantOf(name),
-        scenario.withModels(PolicyChecks.TRUSTING, 1, PolicyChecks.DIRECTORY),
-        changes);
+        name, scenario.withModels(PolicyChecks.TRUSTING, 1, PolicyChecks.DIRECTORY), changes);
   }
 
   private static Check slowNode() {
-    PlacementScenario three =
+    PlacementScenario uneven =
         PlacementScenario.of(
-            3,
-            PolicyChecks.DIRECTORY,
-            List.of(List.of(2, 0), List.of(2, 1), List.of(0, 2), List.of(1, 2)));
+            4, PolicyChecks.DIRECTORY, List.of(List.of(0, 1), List.of(0, 3), List.of(0, 1)));
     Piece samplers = Piece.model("samplers").bind(_ -> new Sampler(), Sampler.FACE);
-    for (int node : three.nodes()) {
+    for (int node : uneven.nodes()) {
       samplers = samplers.start(Sampler.FACE.at(node));
     }
     var patience = new PlacementSettings.Patience(2, 1_000_000, Optional.of(0));
     return check(
             "slow-node",
-            three.withModels(patience, 0, PolicyChecks.DIRECTORY).and(samplers),
+            uneven.withModels(patience, 0, PolicyChecks.DIRECTORY).and(samplers),
             List.of())
-        .finishes(
-            "a slow node leads nothing",
-            view ->
-                three.isSettled(view)
-                    && groupsIn(view).noneMatch(it -> it.members().getFirst() == SLOW))
-        .reachesMark("lead taken from a slow node");
+        .finishes("the balancer comes to rest", uneven::isSettled)
+        .reachesMark("balancing move begun");
   }
 
   private static Check check(String name, Piece subject, List<TopologyChange> changes) {

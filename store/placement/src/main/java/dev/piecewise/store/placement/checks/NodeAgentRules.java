@@ -30,7 +30,6 @@ final class NodeAgentRules implements StepRules {
   @Override
   public void check(Transition step) {
     switch (step.received()) {
-      case DirectoryProtocol.MarkOnRecord it -> it.news().freshFor().ifPresent(freshFor::add);
       case DirectoryProtocol.TopologyUpdate it -> it.freshFor().ifPresent(freshFor::add);
       case DirectoryProtocol.ShardServing it -> serving.add(it.shard());
       case ReplicaLifecycle.Left it -> {
@@ -53,9 +52,9 @@ final class NodeAgentRules implements StepRules {
         });
   }
 
-  /** Only the sole guest of the directory's own move may be given up by a host. */
+  /** Only the sole joiner of the directory's own move may be given up by a host. */
   private static List<Integer> indispensable(ReplicaGroup group) {
-    return group.id() == ReplicaGroup.DIRECTORY && group.dispensableGuests().size() == 1
+    return group.id() == ReplicaGroup.DIRECTORY && group.dispensableJoiners().size() == 1
         ? group.members()
         : group.electors();
   }
@@ -111,6 +110,6 @@ final class NodeAgentRules implements StepRules {
   private static Topology durableTopology(Transition step) {
     var rows = new ArrayList<Disk.Row>();
     step.durableDisk().forEach((key, value) -> rows.add(new Disk.Row(key, value)));
-    return DirectoryRows.chartIn(rows, Topology.NONE);
+    return DirectoryRows.topologyIn(rows, Topology.NONE);
   }
 }

@@ -21,17 +21,13 @@ final class NodeOutageChecks {
   private NodeOutageChecks() {}
 
   static List<Check> all() {
-    return List.of(
-        outages(PlacementChecks.LARGE),
-        outages(PlacementChecks.LARGE.stagingMoves())
-            .reachesMark("newcomers caught up")
-            .search(Search.deep(BOUNDS, 200, 900)));
+    return List.of(outages(PlacementChecks.LARGE));
   }
 
   private static Check outages(PlacementScenario sites) {
     List<Integer> directory = List.of(0, 1, 2);
     List<TopologyChange> changes = List.of(new TopologyChange.Move(0, List.of(0, 1, VICTIM)));
-    return Check.named(sites.variantOf("placement.progress.outages"))
+    return Check.named("placement.progress.outages")
         .of(sites.withModels(PlacementScenario.RESTLESS, 0, directory))
         .within(PlacementPieces.anyOperator(directory, changes, 1))
         .faults(PlacementChecks.FAULTS)
@@ -42,8 +38,8 @@ final class NodeOutageChecks {
             Outage.hungDisk(VICTIM),
             "a node whose disk hangs is replaced",
             NodeOutageChecks::isReplaced)
-        .reachesMark("repair begun", "move aimed anew")
-        .search(Search.deep(BOUNDS, 100, 300));
+        .reachesMark("repair begun", "move aimed anew", "newcomers caught up")
+        .search(Search.deep(BOUNDS, 200, 900));
   }
 
   private static boolean isReplaced(View view) {

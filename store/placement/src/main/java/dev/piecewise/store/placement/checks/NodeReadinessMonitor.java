@@ -20,7 +20,7 @@ public final class NodeReadinessMonitor implements Monitor {
   /** For each node, the highest epoch that any of its starts has been ready for. */
   private final TreeMap<Integer, Long> promised = new TreeMap<>();
 
-  private final TreeMap<Integer, Topology> charts = new TreeMap<>();
+  private final TreeMap<Integer, Topology> topologies = new TreeMap<>();
 
   /** For each node, the groups that it is erasing. */
   private final TreeMap<Integer, TreeSet<Integer>> erasing = new TreeMap<>();
@@ -28,12 +28,12 @@ public final class NodeReadinessMonitor implements Monitor {
   @Override
   public void observe(Event event) {
     switch (event) {
-      case Event.Sent(Ref<?> to, Topology topology, _) -> charts.put(to.node(), topology);
+      case Event.Sent(Ref<?> to, Topology topology, _) -> topologies.put(to.node(), topology);
       case Event.Sent(Ref<?> to, ReplicaLifecycle.Leave _, _) -> {
-        long epoch = charts.get(to.node()).epoch();
+        long epoch = topologies.get(to.node()).epoch();
         Require.that(
             epoch >= promised.getOrDefault(to.node(), epoch),
-            "a host never erases on an older chart than it has been ready for");
+            "a host never erases on an older topology than it has been ready for");
         erasingOn(to.node()).add(ReplicaGroup.idOf(to.name()));
       }
       case Event.Delivered(Ref<?> to, ReplicaLifecycle.Left(int group)) ->
@@ -49,10 +49,10 @@ public final class NodeReadinessMonitor implements Monitor {
     long ready = heartbeat.ready();
     Require.that(
         heartbeat.unsure().isPresent() || heartbeat.known() >= promised.getOrDefault(node, ready),
-        "a host is never sure of an older chart than it has been ready for");
+        "a host is never sure of an older topology than it has been ready for");
     promised.merge(node, ready, Math::max);
     for (int id : erasingOn(node)) {
-      ReplicaGroup replicaGroup = charts.get(node).group(id).orElseThrow();
+      ReplicaGroup replicaGroup = topologies.get(node).group(id).orElseThrow();
       Require.that(
           !replicaGroup.hosts().contains(node) || ready < replicaGroup.epoch(),
           "a host is not ready for a replica that it is still erasing");

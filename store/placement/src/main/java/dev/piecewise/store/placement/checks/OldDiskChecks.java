@@ -12,10 +12,10 @@ import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
-import dev.piecewise.store.contracts.placement.model.AnyOperator;
+import dev.piecewise.store.contracts.placement.model.IdentityModel;
+import dev.piecewise.store.contracts.placement.model.IdentityModel.Witnesses;
 import dev.piecewise.store.contracts.placement.model.PlacementPieces;
 import dev.piecewise.store.contracts.placement.model.TopologyAgreementMonitor;
-import dev.piecewise.store.contracts.placement.model.WitnessModel;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.placement.DirectoryProtocol;
 import dev.piecewise.store.placement.NodeAgent;
@@ -23,14 +23,16 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Any disks go back, any number of times, and the witness does not. The directory is on node 0
+ * Any disks go back, any number of times, and the witnesses do not. The directory is on node 0
  * alone, so that it is often out of reach. Shard 0 stays where it is, and shard 1 moves.
  */
 final class OldDiskChecks {
-  private static final String SUCCESSOR = "second witness";
+
   private static final List<Integer> DIRECTORY = List.of(0);
   private static final PlacementScenario SITES =
-      PlacementScenario.of(3, List.of(0, 1), List.of(List.of(1, 2), List.of(0, 1)));
+      PlacementScenario.of(3, List.of(0, 1), List.of(List.of(1, 2), List.of(0, 1)))
+          .witnessedBy(Witnesses.SOUND);
+
   private static final List<TopologyChange> MOVES =
       List.of(
           new TopologyChange.Unpin(0),
@@ -42,31 +44,38 @@ final class OldDiskChecks {
   static List<Check> all() {
     return List.of(
         anyDisks(),
-        anyCrashes(SITES),
-        duringStagedMoves(),
+        deposedLeader(),
+        anyCrashes("placement.old-disks.erased-too"),
+        duringMoves(),
         powerCut(),
-        newWitness(),
-        hungWitness(),
         staleRecord());
   }
 
-  /** Every start follows an unknown end, and each node records its own marks. */
+  /** Any disk may run ahead of its marks. */
   private static Check staleRecord() {
     return Check.named("placement.old-disks.stale-record")
-        .of(
-            watched(SITES.restartingBy(RecordEvidenceMonitor.RULES))
-                .watchedBy("evidence", RecordEvidenceMonitor::new))
+        .of(watched(SITES.witnessedBy(Witnesses.LAGGING)))
         .within(PlacementPieces.anyOperator(DIRECTORY, List.of(), 0))
         .faults(Faults.lossy().crashing(Crash.INTACT_DISK, Crash.OLDER_DISK))
         .invariant("no replica counts on an old disk", OldDiskMonitor::noOldDiskCounts)
         .invariant("an intact disk is never taken for old", OldDiskMonitor::noFalseAlarm)
-        .invariant(
-            "a stale record vouches for no disk", RecordEvidenceMonitor::noStaleRecordVouches)
-        .invariant(
-            "a start outwaits the lease of the one before",
-            RecordEvidenceMonitor::everyLeaseIsOutwaited)
-        .reachesMark("stale record found", "lease outwaited", "old disk found")
+        .invariant("a stale record vouches for no disk", OldDiskMonitor::noUnvouchedDiskCounts)
+        .reachesMark("unvouched disk found", "old disk found")
         .search(Search.deep(STORM.crashes(6).damagedDisks(3), 1_000, 400));
+  }
+
+  /** The lead passes between two nodes, while records are on their way to the witnesses. */
+  private static Check deposedLeader() {
+    return Check.named("placement.old-disks.deposed-leader")
+        .of(watched(SITES, List.of(0, 1)))
+        .within(PlacementPieces.anyOperator(DIRECTORY, MOVES, MOVES.size()))
+        .faults(Faults.lossy().crashing(Crash.INTACT_DISK))
+        .invariant("nodes are told only what the witness has", OldDiskChecks::isWitnessed)
+        .reaches(
+            "a deposed leader's write lands late",
+            view -> view.only(IdentityModel.class).hasStoredLate())
+        .reachesMark("witness record superseded")
+        .search(Search.deep(STORM.crashes(3), 500, 600));
   }
 
   private static Check anyDisks() {
@@ -76,36 +85,25 @@ final class OldDiskChecks {
         .reaches(
             "a replica counts on the witness's word",
             view -> monitor(view).countingWithoutTheDirectory() > 0)
-        .reachesMark("witness record superseded", "shard moved")
+        .reachesMark("shard moved")
         .search(Search.deep(STORM.crashes(6).damagedDisks(4), 3_000, 400));
   }
 
-  private static Check anyCrashes(PlacementScenario sites) {
-    return safety("placement.old-disks.erased-too", sites)
+  private static Check anyCrashes(String name) {
+    return safety(name, SITES)
         .faults(FAULTS)
         .reachesMark("old disk found")
         .search(Search.deep(STORM.crashes(6).damagedDisks(3), 1_000, 400));
   }
 
   /** Its runs are longer, so that more get through both stages. */
-  private static Check duringStagedMoves() {
-    return anyCrashes(SITES.stagingMoves())
+  private static Check duringMoves() {
+    return anyCrashes("placement.old-disks.erased-too.moves")
         .reachesMark("newcomers caught up", "shard moved")
         .search(Search.deep(STORM.crashes(6).damagedDisks(3), 300, 1_200));
   }
 
-  private static Check newWitness() {
-    return Check.named("placement.old-disks.new-witness")
-        .of(watched(SITES))
-        .within(PlacementPieces.anyOperator(DIRECTORY, withNewWitness(), 1))
-        .faults(FAULTS)
-        .invariant("nodes are told only what the witness has", OldDiskChecks::isWitnessed)
-        .invariant("an intact disk is never taken for old", OldDiskMonitor::noFalseAlarm)
-        .reachesMark("former witness named its successor")
-        .search(Search.deep(STORM.crashes(6).damagedDisks(3), 1_000, 400));
-  }
-
-  /** The directory never returns, and the witness alone lets the other nodes count again. */
+  /** The directory never returns, and the witnesses alone let the other nodes count again. */
   private static Check powerCut() {
     return Check.named("placement.old-disks.without-the-directory")
         .of(watched(SITES, List.of()))
@@ -115,37 +113,12 @@ final class OldDiskChecks {
         .invariant("an intact disk is never taken for old", OldDiskMonitor::noFalseAlarm)
         .patience(3_000)
         .finishes("every node lists its replicas", OldDiskChecks::allAreInformed)
-        .reachesMark("old disk found", "start recorded in the witness")
+        .reachesMark("old disk found")
         .search(Search.deep(STORM.crashes(6).damagedDisks(3), 300, 120));
   }
 
-  /** Restarts need only the directory, and changes go on once an operator names another witness. */
-  private static Check hungWitness() {
-    PlacementScenario scenario = SITES.whoseWitnessHangs();
-    return Check.named("placement.old-disks.hung-witness")
-        .of(watched(scenario))
-        .within(PlacementPieces.anyOperator(DIRECTORY, withNewWitness(), MOVES.size() + 1))
-        .faults(FAULTS)
-        .invariant("nodes are told only what the witness has", OldDiskChecks::isWitnessed)
-        .patience(30_000)
-        .finishes(
-            "every node lists its replicas, and every change ends if it can",
-            view -> allAreInformed(view) && (!hasAskedForOne(view) || scenario.isSettled(view)))
-        .reachesMark("shard moved")
-        .search(Search.deep(STORM.crashes(3), 60, 600));
-  }
-
-  private static List<TopologyChange> withNewWitness() {
-    return List.of(MOVES.get(1), new TopologyChange.SetWitness(SUCCESSOR), MOVES.get(2));
-  }
-
-  private static boolean hasAskedForOne(View view) {
-    return view.only(AnyOperator.class).changes().stream()
-        .anyMatch(TopologyChange.SetWitness.class::isInstance);
-  }
-
   private static Check safety(String name, PlacementScenario sites) {
-    return Check.named(sites.variantOf(name))
+    return Check.named(name)
         .of(watched(sites))
         .within(PlacementPieces.anyOperator(DIRECTORY, MOVES, 1))
         .invariant("no replica counts on an old disk", OldDiskMonitor::noOldDiskCounts)
@@ -170,7 +143,7 @@ final class OldDiskChecks {
   private static boolean isWitnessed(View view) {
     Topology latest = view.only(TopologyAgreementMonitor.class).latest();
     Optional<Long> witnessed =
-        view.only(WitnessModel.class).latestAt(latest.witness()).map(it -> it.topology().epoch());
+        view.only(IdentityModel.class).latest().map(it -> it.topology().epoch());
     return latest.epoch() <= witnessed.orElse(ShardMap.FOUNDING);
   }
 

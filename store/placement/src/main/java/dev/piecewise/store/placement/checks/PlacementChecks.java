@@ -12,6 +12,7 @@ import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.TopologyChange.Drain;
 import dev.piecewise.store.contracts.placement.TopologyChange.Join;
+import dev.piecewise.store.contracts.placement.TopologyChange.Lead;
 import dev.piecewise.store.contracts.placement.TopologyChange.Move;
 import dev.piecewise.store.contracts.placement.TopologyChange.Split;
 import dev.piecewise.store.contracts.placement.TopologyChange.Undrain;
@@ -73,6 +74,8 @@ public final class PlacementChecks implements Suite {
             protocol(),
             PolicyChecks.all(),
             FaultDomainChecks.all(),
+            DiskSpaceChecks.all(),
+            HealthChecks.all(),
             RemovalChecks.all(),
             UserChecks.all(),
             NodeOutageChecks.all(),
@@ -87,7 +90,7 @@ public final class PlacementChecks implements Suite {
         toAndFro(),
         afterTwoMoves(),
         upkeep(),
-        stagedMoves(),
+        leads(),
         progress("placement.progress", PlacementScenario.RESTLESS).reachesMark("repair begun"),
         // A needless repair would shake loose a task that is stuck.
         progress("placement.unaided-progress", PlacementScenario.CALM));
@@ -132,18 +135,24 @@ public final class PlacementChecks implements Suite {
             "placement.refines-model.upkeep", LARGE, PlacementScenario.RESTLESS, UPKEEP, 2)
         .reachesMark("repair begun", "drain move begun", "balancing move begun")
         .reachesMark("move aimed anew", "split rolled back", "directory moved")
+        .reachesMark("newcomers caught up", "shard moved")
         .search(Search.deep(STORM, 100, 2_500));
   }
 
-  private static Check stagedMoves() {
+  /** Leads are asked for while nodes seem to die, and come back. */
+  private static Check leads() {
+    List<TopologyChange> changes =
+        List.of(
+            new Lead(0, 2),
+            new Lead(1, 4),
+            new Lead(1, 9),
+            new Lead(ReplicaGroup.DIRECTORY, 1),
+            new Unpin(0),
+            new Lead(0, 2));
     return refinement(
-            "placement.refines-model.staged-moves",
-            LARGE.stagingMoves(),
-            PlacementScenario.RESTLESS,
-            UPKEEP,
-            2)
-        .reachesMark("newcomers caught up", "move aimed anew", "shard moved", "directory moved")
-        .search(Search.deep(STORM, 100, 2_500));
+            "placement.refines-model.leads", LARGE, PlacementScenario.RESTLESS, changes, 2)
+        .reachesMark("shard moved", "directory moved", "repair called off")
+        .search(Search.deep(STORM, 40, 1_500));
   }
 
   private static Check progress(String name, PlacementSettings.Patience patience) {

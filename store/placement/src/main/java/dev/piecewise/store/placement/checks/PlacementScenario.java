@@ -10,6 +10,7 @@ import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
+import dev.piecewise.store.contracts.placement.model.IdentityModel.Witnesses;
 import dev.piecewise.store.contracts.placement.model.PlacementPieces;
 import dev.piecewise.store.contracts.placement.model.TopologyAgreementMonitor;
 import dev.piecewise.store.contracts.shard.model.ShardModel;
@@ -18,12 +19,11 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.model.TableContents;
 import dev.piecewise.store.contracts.table.model.TablePieces;
 import dev.piecewise.store.placement.DirectoryProtocol;
-import dev.piecewise.store.placement.DirectoryProtocol.ClusterVersion;
+import dev.piecewise.store.placement.MarkHistory;
 import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.store.placement.PlacementSettings;
 import dev.piecewise.store.placement.ReplicaSupervisor;
-import dev.piecewise.store.placement.RestartRules;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -39,18 +39,8 @@ import java.util.stream.IntStream;
  * @param founding the cluster as it is founded
  * @param replicas how many a group should have, once there are enough nodes
  * @param spares how many more nodes run, with empty disks, and may join
- * @param hung the witnesses that never answer
- * @param restartRules those of every start
- * @param version the cluster's
  */
-public record PlacementScenario(
-    Topology founding,
-    int replicas,
-    int spares,
-    List<String> hung,
-    RestartRules restartRules,
-    ClusterVersion version) {
-  private static final String WITNESS = "witness";
+public record PlacementScenario(Topology founding, int replicas, int spares, Witnesses witnesses) {
 
   /** The checker fires timers at any time, so their lengths mean nothing here. */
   private static final Duration ANY = Duration.ofSeconds(1);
@@ -68,7 +58,7 @@ public record PlacementScenario(
       new PlacementSettings.Patience(12, 12, Optional.empty());
 
   public PlacementScenario(Topology founding, int replicas, int spares) {
-    this(founding, replicas, spares, List.of(), RestartRules.UNTIMED, ClusterVersion.FIRST);
+    this(founding, replicas, spares, Witnesses.FALLIBLE);
   }
 
   public static PlacementScenario of(
@@ -81,9 +71,7 @@ public record PlacementScenario(
                         id, ShardMap.FOUNDING, addressesOf(id), ClusterMember.Role.HOLDER))
             .toList();
     return new PlacementScenario(
-        Topology.founding(members, directory, ShardMap.even(shards)).withFoundingWitness(WITNESS),
-        shards.getFirst().size(),
-        0);
+        Topology.founding(members, directory, ShardMap.even(shards)), shards.getFirst().size(), 0);
   }
 
   /** The same cluster, where each node is in the zone of its letter. */
@@ -105,37 +93,20 @@ public record PlacementScenario(
         founding.with(new Topology(founding.epoch(), members, List.of())),
         replicas,
         spares,
-        hung,
-        restartRules,
-        version);
+        witnesses);
   }
 
   PlacementScenario growingTo(int wantedReplicas) {
     return new PlacementScenario(founding, wantedReplicas, 1);
   }
 
-  PlacementScenario whoseWitnessHangs() {
-    return new PlacementScenario(
-        founding, replicas, spares, List.of(WITNESS), restartRules, version);
+  public PlacementScenario witnessedBy(Witnesses others) {
+    return new PlacementScenario(founding, replicas, spares, others);
   }
 
-  public PlacementScenario restartingBy(RestartRules rules) {
-    return new PlacementScenario(founding, replicas, spares, hung, rules, version);
-  }
-
-  public PlacementScenario stagingMoves() {
-    return new PlacementScenario(
-        founding, replicas, spares, hung, restartRules, ClusterVersion.STAGED_MOVES);
-  }
-
-  /** The name of a check that runs both with and without {@link #stagingMoves}. */
-  public String variantOf(String check) {
-    return version.equals(ClusterVersion.FIRST) ? check : check + ".staged-moves";
-  }
-
-  /** The model of the witness, which placement needs beside it. */
+  /** The model of the witnesses, which placement needs beside it. */
   public Piece witness() {
-    return PlacementPieces.witness(nodes(), hung);
+    return PlacementPieces.witnesses(nodes(), witnesses);
   }
 
   public static ClusterMember.Addresses addressesOf(int node) {
@@ -169,12 +140,11 @@ public record PlacementScenario(
 
   private Piece hosts(
       PlacementSettings.Patience patience, IntFunction<List<Ref<ShardMap>>> readers) {
-    var settings = new PlacementSettings(ANY, ANY, patience, 1, replicas(), 4, 64);
+    var settings = new PlacementSettings(ANY, ANY, patience, replicas(), 4, 64, Optional.empty());
 
     Piece piece =
         Piece.real("placement")
-            .bind(
-                NodeAgent.blueprint(node -> setting(node, readers.apply(node)), settings, version))
+            .bind(NodeAgent.blueprint(node -> setting(node, readers.apply(node)), settings))
             .obeying(NodeAgentRules::new)
             .bind(PlacementDirectory.blueprint(founding, settings))
             .obeying(() -> new DirectoryRules(founding));
@@ -196,7 +166,7 @@ public record PlacementScenario(
         readers,
         List.of(Placement.WATCHER.at(node)),
         List.of(),
-        restartRules);
+        MarkHistory.End.STOPPED);
   }
 
   public static Piece anyTenant() {
@@ -281,6 +251,6 @@ public record PlacementScenario(
       return wanted.isEmpty();
     }
     NodeAgent.Status host = running.status();
-    return host.informed() && host.chart().equals(topology) && host.groups().equals(wanted);
+    return host.informed() && host.topology().equals(topology) && host.groups().equals(wanted);
   }
 }

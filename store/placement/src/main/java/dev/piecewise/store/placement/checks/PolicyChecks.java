@@ -63,8 +63,7 @@ final class PolicyChecks {
         anything("at-once", UNEVEN, 3).reachesMark("request held up", "drain move begun"),
         anything("short-of-nodes", SHORT, 2),
         prompt(),
-        repairs(LARGE),
-        repairs(LARGE.stagingMoves()).reachesMark("newcomers caught up"),
+        repairs(LARGE).reachesMark("newcomers caught up"),
         repairsPastStuckOnes(),
         AutoSplitterCheck.check());
   }
@@ -109,7 +108,7 @@ final class PolicyChecks {
   }
 
   private static Check repairs(PlacementScenario sites) {
-    return Check.named(sites.variantOf("placement.repairs"))
+    return Check.named("placement.repairs")
         .of(sites.onModels(PlacementScenario.RESTLESS, SPLITS))
         .within(
             PlacementPieces.choosingOperator(
@@ -146,7 +145,7 @@ final class PolicyChecks {
             "a shard with a quorum is repaired, however many others have none",
             view -> view.crashes() == 0 || hasLeft(3, 2, view))
         .reaches("it is repaired", view -> view.crashes() == 1 && hasLeft(3, 2, view))
-        .search(Search.deep(STORM.crashes(1), 40, 600));
+        .search(Search.deep(STORM.crashes(1), 40, 1_200));
   }
 
   private static boolean hasLeft(int node, int shard, View view) {

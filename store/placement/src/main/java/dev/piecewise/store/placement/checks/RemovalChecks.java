@@ -48,17 +48,15 @@ final class RemovalChecks {
 
   static List<Check> all() {
     return List.of(
-        afterADrain(FOUR),
-        afterADrain(FOUR.stagingMoves()).reachesMark("newcomers caught up"),
-        afterALoss(recovered()),
-        afterALoss(recovered().stagingMoves())
+        afterADrain(FOUR).reachesMark("newcomers caught up"),
+        afterALoss(recovered())
             .reachesMark("newcomers caught up")
             .search(Search.deep(STORM.crashes(2), 40, 2_000)),
         whileItReports());
   }
 
   private static Check afterADrain(PlacementScenario sites) {
-    return Check.named(sites.variantOf("placement.removal.after-a-drain"))
+    return Check.named("placement.removal.after-a-drain")
         .of(PlacementScenario.showingOnly(Placement.DESK, sites.withModels(TRUSTING, 1, DIRECTORY)))
         .refines(PlacementPieces.modelWithoutExcuses(sites.founding(), sites.replicas()))
         .within(PlacementPieces.choosingOperator(List.of(0, 1, 2), RETIREMENT, 2))
@@ -85,7 +83,7 @@ final class RemovalChecks {
   }
 
   private static Check afterALoss(PlacementScenario placementScenario) {
-    return Check.named(placementScenario.variantOf("placement.removal.after-a-loss"))
+    return Check.named("placement.removal.after-a-loss")
         .of(
             PlacementScenario.showingOnly(
                 Placement.DESK, placementScenario.withModels(TRUSTING, 1, DIRECTORY)))

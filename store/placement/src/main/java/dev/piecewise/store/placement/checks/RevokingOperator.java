@@ -6,36 +6,61 @@ import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.placement.ChangeOutcome;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.UserList;
 import dev.piecewise.store.placement.UserProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Grants a user, perhaps gives up on that, and deletes the user. Copies of the grant keep coming,
- * as they do from a node that was paused. No read after the deletion may show the user.
+ * Grants a right, perhaps gives up on that, and revokes it. Copies of the grant keep coming, as
+ * they do from a node that was paused. No read after the revocation may show the right.
  */
 final class RevokingOperator implements Machine<Object> {
-  static final String USER = "loans";
+  enum Right {
+    TO_LOG_IN,
+    TO_WRITE_PLAINLY;
+
+    private static final String USER = "loans";
+    private static final String KEYS = "ledger:*";
+
+    TopologyChange.OfUsers change(boolean grants) {
+      if (this == TO_WRITE_PLAINLY) {
+        return new TopologyChange.SetGuard(KEYS, !grants);
+      }
+      return grants
+          ? new TopologyChange.SetUser(USER, List.of("on"))
+          : new TopologyChange.DeleteUsers(List.of(USER));
+    }
+
+    boolean isIn(UserList users) {
+      return this == TO_LOG_IN ? users.find(USER).isPresent() : !users.guards().contains(KEYS);
+    }
+  }
 
   private record Tick() {}
 
+  private final Right right;
   private Placement.Ask grant;
-  private Placement.Ask deletion;
-  private boolean isDeleted;
+  private Placement.Ask revocation;
+  private boolean isRevoked;
 
   /** Rises whenever earlier reads become useless. It numbers reads and requests. */
   private long step;
 
-  boolean isDeleted() {
-    return isDeleted;
+  RevokingOperator(Right right) {
+    this.right = right;
+  }
+
+  boolean isRevoked() {
+    return isRevoked;
   }
 
   @Override
   public void start(Context context) {
     context.send(
         UserProtocol.replicaAt(context.self().node()),
-        new UserProtocol.Enable(context.self(UserProtocol.CLIENT), true));
+        new UserProtocol.Enable(context.self(UserProtocol.CLIENT)));
     if (context.self().node() == 0) {
       remind(new Tick(), context);
     }
@@ -47,12 +72,12 @@ final class RevokingOperator implements Machine<Object> {
     if (grant != null && context.chooseBoolean()) {
       context.send(desk, grant);
     }
-    if (deletion != null) {
-      context.send(desk, deletion);
+    if (revocation != null) {
+      context.send(desk, revocation);
     }
     context.send(
         UserProtocol.replicaAt(0),
-        new UserProtocol.Read(step, Optional.ofNullable(deletion).map(Placement.Ask::id)));
+        new UserProtocol.Read(step, Optional.ofNullable(revocation).map(Placement.Ask::id)));
     context.setTimer(tick, Duration.ofSeconds(1));
   }
 
@@ -60,7 +85,8 @@ final class RevokingOperator implements Machine<Object> {
   public void receive(Object message, Context context) {
     switch (message) {
       case UserProtocol.ReadReply reply when reply.number() == step -> hear(reply, context);
-      case Placement.Answer(long id, var outcome) when deletion != null && id == deletion.id() ->
+      case Placement.Answer(long id, var outcome)
+          when revocation != null && id == revocation.id() ->
           end(outcome);
       case Placement.Answer(long id, ChangeOutcome.Refused _) when id == grant.id() ->
           context.mark("late grant refused");
@@ -69,12 +95,12 @@ final class RevokingOperator implements Machine<Object> {
   }
 
   private void hear(UserProtocol.ReadReply reply, Context context) {
-    if (isDeleted) {
-      Require.ofSender(reply.users().find(USER).isEmpty(), "a deleted user stays deleted");
+    if (isRevoked) {
+      Require.ofSender(!right.isIn(reply.users()), "a revoked right stays revoked");
     } else if (grant == null) {
-      grant = ask(new TopologyChange.SetUser(USER, List.of("on")), reply.fence(), context);
-    } else if (deletion == null) {
-      deletion = ask(new TopologyChange.DeleteUsers(List.of(USER)), reply.fence(), context);
+      grant = ask(right.change(true), reply.fence(), context);
+    } else if (revocation == null) {
+      revocation = ask(right.change(false), reply.fence(), context);
     } else {
       reply.unwitnessed().ifPresent(this::end);
     }
@@ -86,8 +112,8 @@ final class RevokingOperator implements Machine<Object> {
   }
 
   private void end(ChangeOutcome outcome) {
-    isDeleted = outcome instanceof ChangeOutcome.UsersDeleted;
-    deletion = null;
+    isRevoked = !(outcome instanceof ChangeOutcome.Refused);
+    revocation = null;
     step++;
   }
 }

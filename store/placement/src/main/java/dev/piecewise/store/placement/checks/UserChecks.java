@@ -9,18 +9,23 @@ import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.model.IdentityModel.Witnesses;
 import dev.piecewise.store.contracts.table.model.TableContents;
 import dev.piecewise.store.contracts.table.model.TablePieces;
 import dev.piecewise.store.placement.DirectoryProtocol;
+import dev.piecewise.store.placement.MarkHistory;
 import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.store.placement.PlacementSettings;
 import dev.piecewise.store.placement.UserProtocol;
 import dev.piecewise.store.placement.UserReplica;
+import dev.piecewise.store.placement.checks.RevokingOperator.Right;
 import java.util.List;
 import java.util.Optional;
 
-/** A user is deleted for good, and on every node, with or without the witness. */
+/**
+ * A user is deleted, or keys are guarded, for good and on every node, with or without the witness.
+ */
 final class UserChecks {
   private static final List<Integer> DIRECTORY = List.of(1, 2);
   private static final PlacementScenario CLUSTER =
@@ -30,15 +35,20 @@ final class UserChecks {
 
   static List<Check> all() {
     return List.of(
-        revocation("placement.users", CLUSTER).reachesMark("late grant refused"),
-        revocation("placement.users.witness-away", CLUSTER.whoseWitnessHangs())
+        revocation("placement.users", CLUSTER, Right.TO_LOG_IN).reachesMark("late grant refused"),
+        revocation("placement.users.guards", CLUSTER, Right.TO_WRITE_PLAINLY)
+            .reachesMark("late grant refused"),
+        revocation(
+                "placement.users.witness-away",
+                CLUSTER.witnessedBy(Witnesses.READ_ONLY),
+                Right.TO_LOG_IN)
             .reachesMark("users taken ahead of the topology"));
   }
 
-  private static Check revocation(String name, PlacementScenario cluster) {
+  private static Check revocation(String name, PlacementScenario cluster, Right right) {
     Piece others =
         Piece.model("operator")
-            .bind(_ -> new RevokingOperator(), UserProtocol.CLIENT, Placement.CLIENT)
+            .bind(_ -> new RevokingOperator(right), UserProtocol.CLIENT, Placement.CLIENT)
             .bind(_ -> new AnyReplicaSupervisor(), ReplicaLifecycle.TENANT);
     for (int node : cluster.nodes()) {
       others = others.start(UserProtocol.CLIENT.at(node));
@@ -56,7 +66,7 @@ final class UserChecks {
                         TableContents.EMPTY)))
         .faults(Faults.lossy())
         .patience(30_000)
-        .finishes("the user is deleted, and no node has it", UserChecks::isRevoked)
+        .finishes("the right is revoked on every node", view -> isRevoked(right, view))
         .search(Search.deep(PlacementChecks.STORM, 100, 800));
   }
 
@@ -86,12 +96,12 @@ final class UserChecks {
         PlacementScenario.addressesOf(node),
         List.of(),
         List.of(UserProtocol.replicaAt(node).as(Placement.WATCHER)),
-        List.of());
+        List.of(),
+        MarkHistory.End.STOPPED);
   }
 
-  private static boolean isRevoked(View view) {
-    return view.all(RevokingOperator.class).stream().anyMatch(RevokingOperator::isDeleted)
-        && view.all(UserReplica.class).stream()
-            .allMatch(it -> it.latest().find(RevokingOperator.USER).isEmpty());
+  private static boolean isRevoked(Right right, View view) {
+    return view.all(RevokingOperator.class).stream().anyMatch(RevokingOperator::isRevoked)
+        && view.all(UserReplica.class).stream().noneMatch(it -> right.isIn(it.latest()));
   }
 }

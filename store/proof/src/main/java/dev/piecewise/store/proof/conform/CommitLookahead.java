@@ -8,6 +8,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.participant.ExpiryIndex;
 import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
 import java.util.ArrayDeque;
@@ -25,7 +26,7 @@ import java.util.Set;
  *
  * <p>A write within one shard takes effect when it is voted on, and its leader notes that moment.
  * If that vote goes on to commit, the model casts it there, after all that comes before it in the
- * log. If its reign ends before it is told, no read that saw it is answered either.
+ * log. If its leadership ends before it is told, no read that saw it is answered either.
  */
 final class CommitLookahead {
   /** A leader that is cut off or paused may never say what became of a write. */
@@ -43,10 +44,21 @@ final class CommitLookahead {
   /** The changes in the entry of this number, of which the model has been given the first few. */
   private record Commit(long number, List<Disk.Change> changes, int given) {}
 
-  private record Write(Ref<?> leader, AttemptId attempt) {}
+  /** It is named by its attempt, or if it ends a key, by that key's row of the index. */
+  private record Write(Ref<?> leader, Object name) {
+    boolean isLoggedBy(Disk.Change change) {
+      return switch (change) {
+        case Disk.Put(Bytes row, ShardRow.VoteRecord _) -> RowKeys.attemptIn(row).equals(name);
+        case Disk.Delete(Bytes row) -> row.equals(name);
+        default -> false;
+      };
+    }
+  }
 
   private static final class Note {
-    /** If the vote was committed for its reign to see, then before the entry of this number. */
+    /**
+     * If the vote was committed for its leadership to see, then before the entry of this number.
+     */
     long committedBefore;
   }
 
@@ -59,7 +71,7 @@ final class CommitLookahead {
   /** Those of them whose fate is not yet foreseen. */
   private final Map<Write, Note> open = new HashMap<>();
 
-  /** The writes of running reigns that were taken to be lost. */
+  /** The writes of running leaderships that were taken to be lost. */
   private final Set<Write> skipped = new HashSet<>();
 
   /** By shard, the last replica that is foreseen to lead. */
@@ -71,16 +83,18 @@ final class CommitLookahead {
   void foresee(RecordedStep recordedStep) {
     foreseen++;
     switch (recordedStep.message()) {
-      case CommitHint(int shard, _, List<Disk.Change> changes) ->
-          comingFor(shard).add(new Commit(foreseen, changes, 0));
-      case AttemptId _ -> {
+      case CommitHint(int shard, _, List<Disk.Change> changes) -> {
+        comingFor(shard).add(new Commit(foreseen, changes, 0));
+        settleEnds(shard, changes);
+      }
+      case AttemptId _, Bytes _ -> {
         notes.add(new Note());
         open.put(writeIn(recordedStep), notes.getLast());
       }
       case Shard.Voted _ -> settle(writeIn(recordedStep));
       case null, default -> {}
     }
-    if (endsReign(recordedStep)) {
+    if (endsLeadership(recordedStep)) {
       open.keySet().removeIf(it -> it.leader().equals(recordedStep.machine()));
     }
     if (recordedStep.message() instanceof Table.BecameLeader) {
@@ -89,6 +103,18 @@ final class CommitLookahead {
       List.copyOf(open.keySet()).stream()
           .filter(it -> it.leader().equals(former))
           .forEach(this::settle);
+    }
+  }
+
+  /** The end of a key is told to nobody. */
+  private void settleEnds(int shard, List<Disk.Change> changes) {
+    for (Disk.Change change : changes) {
+      if (change instanceof Disk.Delete(Bytes row) && ExpiryIndex.isRow(row)) {
+        Note note = open.remove(new Write(leaders.get(Integer.toString(shard)), row));
+        if (note != null) {
+          note.committedBefore = foreseen + 1;
+        }
+      }
     }
   }
 
@@ -123,12 +149,12 @@ final class CommitLookahead {
       return upTo(comingFor(shard), followed, changes.size());
     } else if (recordedStep.kind() == RecordedStep.Kind.NOTED) {
       return upToVote(writeIn(recordedStep), comingFor(shard));
-    } else if (endsReign(recordedStep)) {
+    } else if (endsLeadership(recordedStep)) {
       skipped.removeIf(it -> it.leader().equals(recordedStep.machine()));
     } else if (recordedStep.message() instanceof Shard.Voted
         && skipped.contains(writeIn(recordedStep))) {
       throw new ValidationInconclusive(
-          "the guide gave up too early on the write " + writeIn(recordedStep).attempt());
+          "the guide gave up too early on the write " + writeIn(recordedStep).name());
     }
     return List.of();
   }
@@ -141,8 +167,7 @@ final class CommitLookahead {
         break;
       }
       for (int place = commit.given(); place < commit.changes().size(); place++) {
-        if (commit.changes().get(place) instanceof Disk.Put(Bytes row, ShardRow.VoteRecord _)
-            && RowKeys.attemptIn(row).equals(write.attempt())) {
+        if (write.isLoggedBy(commit.changes().get(place))) {
           return upTo(commits, commit.number(), place + 1);
         }
       }
@@ -171,7 +196,7 @@ final class CommitLookahead {
     return coming.computeIfAbsent(shard, _ -> new ArrayDeque<>());
   }
 
-  private static boolean endsReign(RecordedStep recordedStep) {
+  private static boolean endsLeadership(RecordedStep recordedStep) {
     return recordedStep.message() instanceof Table.BecameLeader
         || recordedStep.message() instanceof Table.BecameFollower
         || (recordedStep.isEnd() && recordedStep.machine().face().equals(Shard.REPLICA));
@@ -182,6 +207,6 @@ final class CommitLookahead {
         recordedStep.machine(),
         recordedStep.message() instanceof Shard.Voted voted
             ? voted.attempt()
-            : (AttemptId) recordedStep.message());
+            : recordedStep.message());
   }
 }

@@ -28,14 +28,14 @@ import java.util.stream.LongStream;
 
 /**
  * Where a group stands at the start of a recording. Its replicas' tables are at different points,
- * and nobody knows yet which of their logs' last commands will commit. The first reign that proves
- * itself settles that, before anything new can be written.
+ * and nobody knows yet which of their logs' last commands will commit. The first leadership that
+ * proves itself settles that, before anything new can be written.
  */
 final class InitialGroupState {
   private static final Bytes LEAST_SUFFIX = Bytes.wrap(new byte[1]);
   private static final long UNKNOWN = -1;
 
-  /** The nodes that ran a replica before that reign. */
+  /** The nodes that ran a replica before that leadership. */
   final Set<Integer> nodes = new TreeSet<>();
 
   private final String group;
@@ -60,7 +60,7 @@ final class InitialGroupState {
     commands = storage.create();
   }
 
-  /** Reads only as far as the last of these groups' first reigns. */
+  /** Reads only as far as the last of these groups' first leaderships. */
   static Map<String, InitialGroupState> of(
       Collection<String> groups,
       Recording recording,

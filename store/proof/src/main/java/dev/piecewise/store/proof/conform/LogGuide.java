@@ -14,7 +14,7 @@ import java.util.Map;
 
 /**
  * Steers a {@link LogModel}. Two things are hidden there. A leader is deposed as late as possible.
- * And whether a reign is real when it is announced is told by looking ahead, to see if it ever
+ * And whether a leadership is real when it is announced is told by looking ahead, to see if it ever
  * proves anything.
  */
 final class LogGuide implements Guide<LogModel> {
@@ -23,20 +23,20 @@ final class LogGuide implements Guide<LogModel> {
 
   private static final ModelAction DEPOSE = ModelAction.of("depose the leader");
 
-  private enum Reign {
+  private enum Leadership {
     PROVEN,
     /** It proved nothing, but its proposals may yet commit. */
     HOPEFUL,
     IDLE
   }
 
-  /** An announcement, and what its reign has done so far. */
-  private record Unproven(RecordedStep lead, Reign reign) {}
+  /** An announcement, and what its leadership has done so far. */
+  private record Unproven(RecordedStep lead, Leadership leadership) {}
 
   private final SpillableMap<Long, Object> committed;
   private final long startingLength;
   private final Map<Integer, Unproven> unproven = new HashMap<>();
-  private final Map<RecordedStep, Reign> foreseen = new HashMap<>();
+  private final Map<RecordedStep, Leadership> foreseen = new HashMap<>();
 
   /** The commands up to the starting length are older than the recording, and not on the shelf. */
   LogGuide(SpillableMap<Long, Object> committed, long startingLength) {
@@ -48,14 +48,14 @@ final class LogGuide implements Guide<LogModel> {
   public void foresee(RecordedStep recordedStep) {
     if (recordedStep.message() instanceof Log.BecameLeader) {
       settle(recordedStep.node(), null);
-      unproven.put(recordedStep.node(), new Unproven(recordedStep, Reign.IDLE));
+      unproven.put(recordedStep.node(), new Unproven(recordedStep, Leadership.IDLE));
     } else if (!unproven.isEmpty()) {
       switch (recordedStep.message()) {
         case Log.Apply _, Log.LeadershipConfirmed _, Log.MembersChanged _ ->
-            settle(recordedStep.node(), Reign.PROVEN);
+            settle(recordedStep.node(), Leadership.PROVEN);
         case Log.Propose _, Log.ChangeMembers _ ->
             unproven.computeIfPresent(
-                recordedStep.node(), (_, it) -> new Unproven(it.lead, Reign.HOPEFUL));
+                recordedStep.node(), (_, it) -> new Unproven(it.lead, Leadership.HOPEFUL));
         case Log.BecameFollower _, Log.Closing _ -> settle(recordedStep.node(), null);
         case null -> settle(recordedStep.node(), null);
         default -> {}
@@ -69,10 +69,10 @@ final class LogGuide implements Guide<LogModel> {
     List.copyOf(unproven.keySet()).forEach(node -> settle(node, null));
   }
 
-  private void settle(int node, Reign proof) {
+  private void settle(int node, Leadership proof) {
     Unproven announced = unproven.remove(node);
     if (announced != null) {
-      foreseen.put(announced.lead(), proof == null ? announced.reign() : proof);
+      foreseen.put(announced.lead(), proof == null ? announced.leadership() : proof);
     }
   }
 
@@ -113,9 +113,9 @@ final class LogGuide implements Guide<LogModel> {
     }
   }
 
-  private static void lead(int node, Reign reign, ModelControl<LogModel> log) {
-    ModelAction lost = ModelAction.of("announce a lost reign at " + node, node);
-    if (reign != Reign.IDLE || !log.tryTo(lost)) {
+  private static void lead(int node, Leadership leadership, ModelControl<LogModel> log) {
+    ModelAction lost = ModelAction.of("announce a lost leadership at " + node, node);
+    if (leadership != Leadership.IDLE || !log.tryTo(lost)) {
       log.tryTo(DEPOSE);
       if (!log.tryTo(ModelAction.of("lead at " + node, node))) {
         log.take(lost);

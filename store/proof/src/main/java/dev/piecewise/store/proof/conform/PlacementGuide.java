@@ -46,9 +46,7 @@ final class PlacementGuide implements Guide<PlacementModel> {
   public boolean isReadyFor(RecordedStep recordedStep) {
     return ended
         || receiptsIn(recordedStep).stream()
-            .allMatch(
-                it ->
-                    !(it.change() instanceof TopologyChange.Move) || foreseen.containsKey(it.id()));
+            .allMatch(it -> !isMove(it) || foreseen.containsKey(it.id()));
   }
 
   @Override
@@ -58,7 +56,7 @@ final class PlacementGuide implements Guide<PlacementModel> {
       if (changeRecord.outcome().isPresent()) {
         foreseen.remove(id);
         decide(id, changeRecord.outcome().get(), placement);
-      } else if (!(changeRecord.change() instanceof TopologyChange.Move)) {
+      } else if (!isMove(changeRecord)) {
         placement.tryTo(ModelAction.of("begin " + id, id));
       } else if (foreseen.containsKey(id)) {
         decide(id, foreseen.get(id), placement);
@@ -72,6 +70,11 @@ final class PlacementGuide implements Guide<PlacementModel> {
       decide(id, changeOutcome, placement);
       placement.take(ModelAction.of("answer " + id + " to " + sent.to(), id));
     }
+  }
+
+  private static boolean isMove(ChangeRecord receipt) {
+    return receipt.change() instanceof TopologyChange.Move
+        || receipt.change() instanceof TopologyChange.Lead;
   }
 
   private static void decide(

@@ -94,7 +94,8 @@ final class RecordRouter {
   /** A log does not look into its commands, so its model can keep something smaller. */
   private Object withDigest(Object message) {
     return switch (message) {
-      case Log.Propose(long reign, Object command) -> new Log.Propose(reign, digestOf(command));
+      case Log.Propose(long leadership, Object command) ->
+          new Log.Propose(leadership, digestOf(command));
       case Log.Apply(long position, Object command) -> new Log.Apply(position, digestOf(command));
       case null, default -> message;
     };

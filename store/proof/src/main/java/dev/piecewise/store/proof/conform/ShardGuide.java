@@ -23,8 +23,10 @@ import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.shard.model.ShardModel;
 import dev.piecewise.store.contracts.shard.model.SubtransactionId;
+import dev.piecewise.store.participant.ExpiryIndex;
 import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
+import dev.piecewise.store.participant.StoredVote;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -60,8 +62,11 @@ final class ShardGuide implements Guide<ShardModel> {
   private final VotePositions positions;
   private final CommitLookahead log = new CommitLookahead();
 
-  /** From this stamp up the log has shown no thinning, so the model's leave to thin is not used. */
-  private long thinnedBelow;
+  /**
+   * From this stamp up the log has shown no partial collection, so the model's leave to collect is
+   * not used.
+   */
+  private long collectedBelow;
 
   ShardGuide(SpillableMaps spillableMaps) {
     earlyAborts = spillableMaps.create();
@@ -69,8 +74,8 @@ final class ShardGuide implements Guide<ShardModel> {
     positions = new VotePositions(spillableMaps);
   }
 
-  void thinned(List<ShardRow.CollectedRange> stretches) {
-    stretches.forEach(it -> thinnedBelow = Math.max(thinnedBelow, it.below()));
+  void collected(List<ShardRow.CollectedRange> stretches) {
+    stretches.forEach(it -> collectedBelow = Math.max(collectedBelow, it.below()));
   }
 
   @Override
@@ -108,7 +113,7 @@ final class ShardGuide implements Guide<ShardModel> {
     stretch.changes().forEach(change -> logged(shard, change, lineage));
     // A batch shows only its last bound, and votes in it may have been cast under an earlier one.
     for (Disk.Change change : stretch.whole()) {
-      if (change instanceof Disk.Put(_, ShardRow.Generation(_, long expiredBelow))
+      if (change instanceof Disk.Put(_, ShardRow.Generation(_, long expiredBelow, _, _, _, _))
           && expiredBelow > Long.MIN_VALUE) {
         expire(shard, expiredBelow - 1, lineage);
       }
@@ -125,18 +130,18 @@ final class ShardGuide implements Guide<ShardModel> {
 
   private void logged(int shard, Disk.Change change, ModelControl<ShardModel> lineage) {
     switch (change) {
-      case Disk.Put(Bytes row, ShardRow.VoteRecord(Vote vote, _, _))
-          when !(vote instanceof Vote.Refused) ->
-          voted(shard, RowKeys.attemptIn(row), vote, lineage);
-      case Disk.Put(Bytes row, ShardRow.AbridgedVote _) ->
-          voted(shard, RowKeys.attemptIn(row), ShardRow.AbridgedVote.VOTE, lineage);
       case Disk.Put(_, ShardRow.Generation generation) -> {
         while (lineage.model().isYoungerThan(shard, generation.number())) {
           lineage.take(ModelAction.of("age shard " + shard, shard));
         }
       }
       case Disk.Put(_, ShardRow.PartialGcProgress partialGcProgress) ->
-          thinned(partialGcProgress.stretches());
+          collected(partialGcProgress.stretches());
+      case Disk.Put(Bytes row, Object value) ->
+          StoredVote.castIn(row, value)
+              .filter(it -> !(it.vote() instanceof Vote.Refused))
+              .ifPresent(it -> voted(shard, it.attempt(), it.vote(), lineage));
+      case Disk.Delete(Bytes row) when ExpiryIndex.isRow(row) -> end(shard, row, lineage);
       case Disk.Delete(Bytes row) when RowKeys.isId(row) ->
           forget(shard, RowKeys.keyIn(row), lineage);
       default -> {}
@@ -178,6 +183,15 @@ final class ShardGuide implements Guide<ShardModel> {
     }
   }
 
+  /** If a vote or a decision has changed the key's expiry, the model has done so by now. */
+  private static void end(int shard, Bytes indexRow, ModelControl<ShardModel> lineage) {
+    Bytes key = ExpiryIndex.keyIn(indexRow);
+    if (lineage.model().contents().cell(key).endMillis() == ExpiryIndex.millisIn(indexRow)
+        && lineage.model().ownerOf(Slots.of(key)) == shard) {
+      lineage.tryTo(ModelAction.of("end " + key, key));
+    }
+  }
+
   /** If it cannot be cast, that is a violation only once the vote is told. */
   private void cast(SubtransactionId part, ModelControl<ShardModel> lineage) {
     if (lineage.tryTo(ModelAction.of("vote on " + part, part.attempt()))) {
@@ -198,7 +212,9 @@ final class ShardGuide implements Guide<ShardModel> {
                   ModelAction.of("be too busy for " + read, read).choosing(shard);
               case Vote.Refused.FUNDS_RESERVED ->
                   ModelAction.of("reserve funds for " + read, read).choosing(shard);
-              default -> ModelAction.of("answer " + read, read).choosing(answer.vote(), shard);
+              default ->
+                  ModelAction.of("answer " + read, read)
+                      .choosing(ShardModel.withoutPage(answer.vote()), shard);
             });
       }
       case Shard.Voted(AttemptId attemptId, int slot, Vote vote, LogDependency position) ->
@@ -295,8 +311,8 @@ final class ShardGuide implements Guide<ShardModel> {
   private void explainForgotten(
       Ref<?> asker, SubtransactionId part, ModelControl<ShardModel> lineage) {
     String tell = ", and tell " + asker + " about " + part;
-    if (part.attempt().stamp() >= thinnedBelow
-        || !lineage.tryTo(ModelAction.of("thin" + tell, part.attempt()))) {
+    if (part.attempt().stamp() >= collectedBelow
+        || !lineage.tryTo(ModelAction.of("collect" + tell, part.attempt()))) {
       lineage.take(ModelAction.of("forget" + tell, part.attempt()));
     }
   }

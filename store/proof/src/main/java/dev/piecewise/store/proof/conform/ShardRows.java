@@ -17,8 +17,10 @@ import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import dev.piecewise.store.contracts.shard.model.InitialShardState;
 import dev.piecewise.store.contracts.shard.model.ShardContents;
 import dev.piecewise.store.contracts.shard.model.ShardModel;
+import dev.piecewise.store.participant.CommittedYes;
 import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
+import dev.piecewise.store.participant.StoredVote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +32,7 @@ final class ShardRows {
   private final SlotRange slots;
   private final ShardModel model;
   private final SpillableMap<AttemptId, Vote> votes;
-  private final List<InitialShardState.Undecided> undecided = new ArrayList<>();
+  private final List<Disk.Row> numbered = new ArrayList<>();
   private final List<Long> noted = new ArrayList<>();
   private ShardRow.Watermarks marks = new ShardRow.Watermarks(0, 0, 0);
   private List<ShardRow.CollectedRange> stretches = List.of();
@@ -52,34 +54,30 @@ final class ShardRows {
 
   void add(Disk.Row row) {
     ShardContents shardContents = model.contents();
+    StoredVote.in(row.key(), row.value()).forEach(it -> votes.put(it.attempt(), it.vote()));
     switch (row.value()) {
+      case ShardRow.Data(VersionedValue stream) when stream.isStream() && isOwn(row) ->
+          shardContents.put(RowKeys.keyIn(row.key()), stream);
       case ShardRow.Data(VersionedValue versionedValue) when isOwn(row) -> {
         // A large value and its outline may come in either order.
         Bytes key = RowKeys.keyIn(row.key());
         Optional<Bytes> value =
             versionedValue.isOutline() ? shardContents.cell(key).value() : versionedValue.value();
-        shardContents.put(key, new VersionedValue(value, versionedValue.version()));
+        shardContents.put(
+            key, new VersionedValue(value, versionedValue.version(), 0, versionedValue.expiry()));
       }
       case ShardRow.LargeValue(Bytes value) when isOwn(row) -> {
         Bytes key = RowKeys.keyIn(row.key());
-        shardContents.put(
-            key, new VersionedValue(Optional.of(value), shardContents.cell(key).version()));
+        shardContents.put(key, shardContents.cell(key).filledWith(value));
       }
-      case ShardRow.OutcomeRecord(var recordedOutcome, long generation, _, _, _) when isOwn(row) ->
+      case ShardRow.OutcomeRecord(var recordedOutcome, long generation, _, _, _, _)
+          when isOwn(row) ->
           shardContents.put(
               RowKeys.keyIn(row.key()), new ShardContents.IdRecord(recordedOutcome, generation));
-      case ShardRow.VoteRecord(Vote vote, _, _) -> votes.put(RowKeys.attemptIn(row.key()), vote);
       case ShardRow.AbridgedVote _ ->
           throw new ValidationInconclusive("the recording starts with an abridged vote");
-      case ShardRow.Prepared it when it.part().slots().anyMatch(slots::contains) -> {
-        if (!it.part().slots().allMatch(slots::contains)) {
-          throw new ValidationInconclusive(
-              "the recording starts with an attempt in doubt across a split");
-        }
-        var prepare = new Shard.Prepare(it.attempt(), it.age(), it.slots(), it.part(), null);
-        undecided.add(new InitialShardState.Undecided(prepare, it.judge()));
-      }
-      case ShardRow.Generation(long number, long expiredBelowMillis) ->
+      case ShardRow.Prepared _, ShardRow.CommittedRows _ -> numbered.add(row);
+      case ShardRow.Generation(long number, long expiredBelowMillis, _, _, _, _) ->
           voteEvaluator =
               new VoteEvaluator(number, voteEvaluator.generationsKept(), expiredBelowMillis);
       case ShardRow.LastLoss _ ->
@@ -101,7 +99,7 @@ final class ShardRows {
   }
 
   void finish(ShardGuide guide) {
-    guide.thinned(stretches);
+    guide.collected(stretches);
     model.resume(
         new InitialShardState(
             shard,
@@ -111,8 +109,24 @@ final class ShardRows {
             new InitialShardState.Marks(
                 marks.forgottenBelow(), marks.sealedBelow(), marks.votedBelow(), noted),
             votes,
-            undecided,
+            undecided(),
             stretches.stream().flatMap(ShardRows::clearIn).toList()));
+  }
+
+  private List<InitialShardState.Undecided> undecided() {
+    var undecided = new ArrayList<InitialShardState.Undecided>();
+    for (Disk.Row row : CommittedYes.resolve(numbered)) {
+      if (row.value() instanceof ShardRow.Prepared it
+          && it.part().slots().anyMatch(slots::contains)) {
+        if (!it.part().slots().allMatch(slots::contains)) {
+          throw new ValidationInconclusive(
+              "the recording starts with an attempt in doubt across a split");
+        }
+        var prepare = new Shard.Prepare(it.attempt(), it.age(), it.slots(), it.part(), null);
+        undecided.add(new InitialShardState.Undecided(prepare, it.judge()));
+      }
+    }
+    return undecided;
   }
 
   private static Stream<PeerShard.DecidedRange> clearIn(ShardRow.CollectedRange collectedRange) {

@@ -15,10 +15,9 @@ import dev.piecewise.store.contracts.placement.model.PlacementModel;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import dev.piecewise.store.contracts.shard.model.ShardModel;
+import dev.piecewise.store.node.ClusterConfig;
 import dev.piecewise.store.participant.ParticipantSettings;
 import dev.piecewise.store.placement.DirectoryRows;
-import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.InitialPlacement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,7 +51,7 @@ final class ValidatorFactory {
     beginnings.putAll(InitialGroupState.of(List.of(directory), recording, codec, storage));
     var rows = new ArrayList<Disk.Row>();
     beginnings.get(directory).readRows(rows::add);
-    topology = DirectoryRows.chartIn(rows, config.foundingChart());
+    topology = DirectoryRows.topologyIn(rows, config.foundingTopology());
     List<String> shards =
         topology.groups().stream()
             .filter(
@@ -106,7 +105,7 @@ final class ValidatorFactory {
         () -> {
           requireNoSplit(kinOf(founder, topology.groups()));
           int kept = ParticipantSettings.GENERATIONS_KEPT;
-          var aging = new ShardModel.Aging(kept, Integer.MAX_VALUE, true);
+          var aging = new ShardModel.Aging(kept, Integer.MAX_VALUE);
           var model = new ShardModel(config.shardMap(), founder, aging, storage);
           var guide = new ShardGuide(storage);
           for (ReplicaGroup shard : kinOf(founder, topology.shards()).toList()) {
@@ -124,7 +123,7 @@ final class ValidatorFactory {
         "placement",
         () -> {
           requireNoSplit(topology.groups().stream());
-          var model = new PlacementModel(topology, InitialPlacement.REPLICAS);
+          var model = new PlacementModel(topology, config.wantedReplicas());
           return new GuidedValidator<>(
               "placement", PlacementGuide.BOUNDARY, model, new PlacementGuide());
         });

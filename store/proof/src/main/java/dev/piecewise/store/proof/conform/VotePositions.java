@@ -12,8 +12,7 @@ import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.participant.RowKeys;
-import dev.piecewise.store.participant.ShardRow;
+import dev.piecewise.store.participant.StoredVote;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
@@ -47,20 +46,20 @@ final class VotePositions {
   private void committed(CommitHint hint) {
     committed.put(hint.group(), hint.position());
     for (Disk.Change change : hint.changes()) {
-      if (change instanceof Disk.Put(Bytes row, Object value) && isVote(value)) {
-        AttemptId attempt = RowKeys.attemptIn(row);
-        if (logged.get(attempt) == null) {
-          logged.put(attempt, new TreeMap<>());
-        }
-        logged.get(attempt).putIfAbsent(hint.group(), hint.position());
+      if (change instanceof Disk.Put(Bytes row, Object value)) {
+        // A refusal may be told from a seal, before it has a row.
+        StoredVote.castIn(row, value)
+            .filter(it -> !(it.vote() instanceof Vote.Refused))
+            .ifPresent(it -> noteLogged(it.attempt(), hint));
       }
     }
   }
 
-  /** A refusal may be told from a seal, before it has a row. */
-  private static boolean isVote(Object row) {
-    return row instanceof ShardRow.AbridgedVote
-        || (row instanceof ShardRow.VoteRecord(Vote vote, _, _) && !(vote instanceof Vote.Refused));
+  private void noteLogged(AttemptId attempt, CommitHint hint) {
+    if (logged.get(attempt) == null) {
+      logged.put(attempt, new TreeMap<>());
+    }
+    logged.get(attempt).putIfAbsent(hint.group(), hint.position());
   }
 
   private void require(AttemptId attempt, LogDependency position, RecordedStep sent) {

@@ -55,11 +55,16 @@ class HotKeyRecordingTest {
   @Test
   void aReadMissesAWriteThatIsVotedOnAfterAHolderIsTold() {
     Shard.Prepare across = prepare(true, A);
-    Bytes seat = Bytes.of("seat");
+    Bytes preparedRow = Bytes.of("prepared");
     var holder =
         new ShardRow.Prepared(
-            across.attempt(), across.age(), across.slots(), across.part(), VoteEvaluator.first(0));
-    log(List.of(cast(across), new Disk.Put(seat, holder)));
+            across.attempt(),
+            across.age(),
+            across.slots(),
+            across.part(),
+            VoteEvaluator.first(0),
+            Optional.empty());
+    log(List.of(cast(across), new Disk.Put(preparedRow, holder)));
     Shard.Prepare within = prepare(false, A, B);
     tell(across);
     AttemptId read = read(B);
@@ -72,7 +77,7 @@ class HotKeyRecordingTest {
         replica,
         new Shard.Decide(
             across.attempt(), true, List.of(LogDependency.startOf(0), LogDependency.startOf(1))));
-    log(List.of(new Disk.Delete(seat)));
+    log(List.of(new Disk.Delete(preparedRow)));
     shard.finish();
   }
 
@@ -108,7 +113,7 @@ class HotKeyRecordingTest {
   }
 
   @Test
-  void aVoteThatIsLostWithItsReignTakesEffectWhenItIsCastAgain() {
+  void aVoteThatIsLostWithItsLeadershipTakesEffectWhenItIsCastAgain() {
     add(
         Kind.TOOK,
         Table.CLIENT.at(0, "0"),

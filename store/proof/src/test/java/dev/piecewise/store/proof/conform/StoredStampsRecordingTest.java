@@ -29,7 +29,7 @@ class StoredStampsRecordingTest {
   private static final SlotRange OWN = MAP.ranges().getFirst().slots();
   private static final int OTHER_SLOT = MAP.ranges().getLast().last();
   private static final Ref<?> REPLICA = Shard.REPLICA.at(0, "0");
-  private static final Ref<PeerShard.Message> FELLOW = PeerShard.at(0, 1);
+  private static final Ref<PeerShard.Message> PEER = PeerShard.at(0, 1);
 
   private final TraceValidator shard = resumed();
 
@@ -46,7 +46,7 @@ class StoredStampsRecordingTest {
 
   @Test
   void itIsClearOnlyFromItsLastSplitOn() {
-    var queryDecidedRange = new PeerShard.QueryDecidedRange(9, OWN.last(), FELLOW);
+    var queryDecidedRange = new PeerShard.QueryDecidedRange(9, OWN.last(), PEER);
     shard.follow(
         new RecordedStep(
             0, REPLICA, Kind.TOOK, REPLICA.as(PeerShard.SHARD), queryDecidedRange, 20));
@@ -58,17 +58,17 @@ class StoredStampsRecordingTest {
   }
 
   private void send(PeerShard.Message message) {
-    shard.follow(new RecordedStep(1, REPLICA, Kind.SENT, FELLOW, message, 20));
+    shard.follow(new RecordedStep(1, REPLICA, Kind.SENT, PEER, message, 20));
     shard.finish();
   }
 
   private static TraceValidator resumed() {
-    var model = new ShardModel(MAP, 0, new ShardModel.Aging(1, 2, true), SpillableMaps.IN_MEMORY);
+    var model = new ShardModel(MAP, 0, new ShardModel.Aging(1, 2), SpillableMaps.IN_MEMORY);
     var guide = new ShardGuide(SpillableMaps.IN_MEMORY);
     var rows = new ShardRows(0, OWN, VoteEvaluator.first(1), model, SpillableMaps.IN_MEMORY);
     rows.add(new Disk.Row(Bytes.of("marks"), new ShardRow.Watermarks(0, 5, 9)));
     rows.add(new Disk.Row(Bytes.of("progress"), new ShardRow.VoteGcProgress(0, 7, 3, 0)));
-    rows.add(new Disk.Row(Bytes.of("thinned"), new ShardRow.PartialGcProgress(List.of(), 0, 2)));
+    rows.add(new Disk.Row(Bytes.of("collected"), new ShardRow.PartialGcProgress(List.of(), 0, 2)));
     rows.finish(guide);
     return new GuidedValidator<>("shard", ShardGuide.BOUNDARY, model, guide);
   }

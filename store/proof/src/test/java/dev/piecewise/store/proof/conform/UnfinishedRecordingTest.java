@@ -26,9 +26,9 @@ import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.model.PlacementModel;
+import dev.piecewise.store.node.Address;
+import dev.piecewise.store.node.ClusterConfig;
 import dev.piecewise.store.placement.ChangeRecord;
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,7 +70,7 @@ class UnfinishedRecordingTest {
   }
 
   @Test
-  void otherReplicasAreJudgedWhileAReignIsUnproven() throws IOException {
+  void otherReplicasAreJudgedWhileALeadershipIsUnproven() throws IOException {
     for (int node = 0; node < 3; node++) {
       add(Log.REPLICA.at(node, "0"), Kind.TOOK, Log.REPLICA.at(node, "0"), new Log.Open(0));
     }
@@ -108,7 +108,7 @@ class UnfinishedRecordingTest {
                         Address.parse("127.0.0.1:2" + node),
                         false))
             .toList();
-    Topology topology = new ClusterConfig("books", 2, members, null).foundingChart();
+    Topology topology = new ClusterConfig("books", 2, members, null).foundingTopology();
     return new GuidedValidator<>(
         "placement",
         PlacementGuide.BOUNDARY,

@@ -23,6 +23,15 @@ class BacklogTest {
     assertThat(bank.clients.refusals).isZero();
   }
 
+  /** A third of the transfers need the node. Every connection carries some of those. */
+  @Test
+  void aLongOutageOfOneNodeHoldsUpOnlyWhatNeedsIt() {
+    bank.run(RATE / 2, 300);
+    bank.cluster.lose(bank.hottestLeader(), 1_000);
+    long fault = bank.run(RATE / 2, 1_000);
+    assertThat(bank.answeredPerSecond(fault + 500, 500)).isGreaterThan(0.45 * RATE / 2);
+  }
+
   @Test
   void everyThreadStandsStill() {
     bank.run(RATE, 500);

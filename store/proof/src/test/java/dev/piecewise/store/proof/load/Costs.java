@@ -3,7 +3,7 @@ package dev.piecewise.store.proof.load;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.server.connection.SocketProtocol;
+import dev.piecewise.store.frontend.connection.SocketProtocol;
 
 /**
  * Microseconds of processor time for each kind of input. They are estimates. A transfer comes to

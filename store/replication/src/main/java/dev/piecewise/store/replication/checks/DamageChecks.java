@@ -34,14 +34,15 @@ final class DamageChecks {
   private static final RaftScenario SLOW =
       RaftScenario.ofThree(new Demand(8, 1, 3).atPace(1))
           .with(
-              RaftPieces.TINY.with(new Batching(2, Integer.MAX_VALUE, 2, 1, Integer.MAX_VALUE, 0)));
+              RaftPieces.TINY.with(
+                  new Batching(2, RaftPieces.AMPLE_BYTES, 2, 1, RaftPieces.AMPLE_BYTES, 0)));
 
   /** Two commands use up the bytes that may wait for a client. */
   private static final RaftScenario LARGE =
       RaftScenario.ofThree(new Demand(8, 1, 2).sized(Log.PACE_BYTES / 2))
           .with(
               RaftPieces.TINY.with(
-                  new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, Log.PACE_BYTES, 0)));
+                  new Batching(2, RaftPieces.AMPLE_BYTES, 2, Log.PACE, Log.PACE_BYTES, 0)));
 
   /** More heartbeats than a run has timers, so no follower is ever silent for that long. */
   private static final RaftScenario PATIENT =

@@ -46,7 +46,7 @@ public final class DurabilityInvariants {
             Replication.entryIn(view.durableDisk(address), index));
   }
 
-  /** Judged only until it reigns, since the members that elected it may then change. */
+  /** Judged only until it leaderships, since the members that elected it may then change. */
   private static boolean hasDurableVotes(View view, String log, ReplicaStatus replica) {
     if (!replica.elected() || replica.leading()) {
       return true;

@@ -211,7 +211,7 @@ final class ForcedRestartChecks {
     boolean open;
     boolean hasEverOpened;
     boolean hasLeader;
-    long reign;
+    long leadership;
     Log.FetchSnapshot fetchSnapshot;
 
     /** Whether a copy that no client can serve has gone on for long enough. */
@@ -250,7 +250,7 @@ final class ForcedRestartChecks {
 
     boolean agree() {
       return operatorStaysAway()
-          || (running.values().stream().filter(client -> client.reign > 0).count() == 1
+          || (running.values().stream().filter(client -> client.leadership > 0).count() == 1
               && running.values().stream().map(client -> client.state).distinct().count() == 1);
     }
 
@@ -272,12 +272,12 @@ final class ForcedRestartChecks {
             context.send(context.self(Log.REPLICA), new Log.Checkpointed(position));
           }
         }
-        case Log.BecameLeader(long reign, _) -> {
-          client.reign = reign;
+        case Log.BecameLeader(long leadership, _) -> {
+          client.leadership = leadership;
           client.hasLeader = true;
         }
         case Log.BecameFollower(int leader) -> {
-          client.reign = 0;
+          client.leadership = 0;
           client.hasLeader = leader != Log.NOBODY;
         }
         case Log.FetchSnapshot fetchSnapshot -> client.fetchSnapshot = fetchSnapshot;
@@ -338,7 +338,7 @@ final class ForcedRestartChecks {
               actions.will("open at " + node, step -> open(node, step));
             } else if (client.fetchSnapshot != null && (client.givesUp || !waitsInVain(client))) {
               actions.will("copy at " + node, step -> copy(node, step));
-            } else if (client.reign > 0 && commandsLeft > 0) {
+            } else if (client.leadership > 0 && commandsLeft > 0) {
               actions.may("propose at " + node, step -> propose(node, step));
             }
           });
@@ -372,7 +372,7 @@ final class ForcedRestartChecks {
 
     private void propose(int node, ModelContext step) {
       commandsLeft--;
-      send(node, new Log.Propose(running.get(node).reign, new Numbered(++lastCommand)), step);
+      send(node, new Log.Propose(running.get(node).leadership, new Numbered(++lastCommand)), step);
     }
 
     private void forceIfLeaderless(ModelContext step) {
@@ -387,7 +387,7 @@ final class ForcedRestartChecks {
       }
     }
 
-    /** The replica may well have a leader, or be one, though none will ever reign. */
+    /** The replica may well have a leader, or be one, though none will ever leadership. */
     private void salvageIfStuck(ModelContext step) {
       operatorLooks = false;
       step.setTimer(LOOK, OPERATOR_PATIENCE);

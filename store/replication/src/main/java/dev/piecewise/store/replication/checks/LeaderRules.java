@@ -10,7 +10,9 @@ import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.replication.checks.ReplicaRules.Standing;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
 /** What a leader may send and conclude in its term: part of {@link ReplicaRules}. */
@@ -31,6 +33,9 @@ final class LeaderRules {
   }
 
   private final Map<Integer, Answers> answers = new TreeMap<>();
+
+  /** The followers that have declined the lead since the last reminder, which may be a beat. */
+  private final Set<Integer> unfit = new TreeSet<>();
 
   /** That of the entry which opened the term, or last changed the members. */
   private long membersIndex;
@@ -60,6 +65,27 @@ final class LeaderRules {
 
     step.forEachSent((_, message) -> checkSent(step, message, before.status(), after));
     checkMembers(step, before.status().members(), after.status());
+    checkHandOver(step, before.status());
+  }
+
+  /** A leader that stops, has been removed or is making a copy takes whom it can get. */
+  private void checkHandOver(Transition step, ReplicaStatus then) {
+    if (step.received() instanceof Raft.FitnessReport report && report.term() == then.term()) {
+      if (report.isFit()) {
+        unfit.remove(report.node());
+      } else {
+        unfit.add(report.node());
+      }
+    } else if (step.received() == null && !unfit.isEmpty()) {
+      boolean mustLeave = then.fetching() || !then.members().voters().contains(then.node());
+      step.forEachSent(
+          (to, message) ->
+              step.require(
+                  mustLeave || !(message instanceof Raft.TimeoutNow) || !unfit.contains(to.node()),
+                  "a leader that could stay hands no lead to a member that is not fit",
+                  to));
+      unfit.clear();
+    }
   }
 
   /** An entry that commits may clear a suspect, whose answers then count for the later ones. */
@@ -165,7 +191,7 @@ final class LeaderRules {
       case Log.BecameLeader _ ->
           step.require(
               after.committed().term() == now.term() && now.applied() == now.stored(),
-              "a reign begins once all earlier entries are committed and applied");
+              "a leadership begins once all earlier entries are committed and applied");
       case Log.LeadershipConfirmed confirmed ->
           step.require(
               isQuorum(

@@ -61,7 +61,7 @@ final class RaftExhaustiveChecks {
             .faults(ofFirstLeader(OLDER_DISK))
             .search(Search.exhaustive(ONE_CRASH)),
         changingLeader(ONE_READ.refinement("false-suspicion", EVERY_DISK))
-            .reaches("two reigns at once", RaftStates::hasTwoReigns)
+            .reaches("two leaderships at once", RaftStates::hasTwoLeaderships)
             .search(onceFounded(CALM.timers(2).inFlight(1))),
         inTwoTerms(ONE_READ.with(RaftPieces.GATHERING).refinement("understudy", EVERY_DISK))
             .reachesMark("understudy answered first")

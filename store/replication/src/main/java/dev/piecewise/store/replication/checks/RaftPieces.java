@@ -22,16 +22,19 @@ public final class RaftPieces {
   /** Once faults stop, timers keep time, and a live leader is then never timed out. */
   private static final Duration BEAT = ANY.dividedBy(4);
 
+  /** More than a search has in flight. */
+  static final int AMPLE_BYTES = 1 << 20;
+
   /** Small enough that a few commands fill a window, split a batch and force a snapshot. */
   public static final ReplicationSettings TINY =
       new ReplicationSettings(
           new Timing(BEAT, ANY, ANY, BEAT.dividedBy(4), 2, 1, 0, 0),
-          new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, Integer.MAX_VALUE, 0),
+          new Batching(2, AMPLE_BYTES, 2, Log.PACE, AMPLE_BYTES, 0),
           Retention.NONE);
 
   /** The same, and an entry or two may be held back from a follower. */
   public static final ReplicationSettings GATHERING =
-      TINY.with(new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, Integer.MAX_VALUE, 2));
+      TINY.with(new Batching(2, AMPLE_BYTES, 2, Log.PACE, AMPLE_BYTES, 2));
 
   /** Messages are limited by their size, and a few entries are kept for a follower that lags. */
   private static final ReplicationSettings RETAINING =
@@ -41,6 +44,10 @@ public final class RaftPieces {
   /** The same, and a follower is demoted after a short silence, and a failed hand-back counts. */
   public static final ReplicationSettings DEMOTING =
       TINY.with(new Timing(BEAT, ANY, ANY, BEAT.dividedBy(4), 2, 1, 1, 1));
+
+  /** Nothing is off: entries are held back and kept, and followers are demoted. */
+  public static final ReplicationSettings COMPLETE =
+      RETAINING.with(new Timing(BEAT, ANY, ANY, BEAT.dividedBy(4), 2, 1, 1, 4));
 
   /** The checker copies no folder, so every disk stays in one place. */
   private static final long PLACE = 0;
@@ -87,6 +94,14 @@ public final class RaftPieces {
             .map(it -> it.as(Log.REPLICA))
             .toList();
     return replicas.and(LogPieces.owners(addresses, lists)).hide(Raft.PEER, Log.OWNER);
+  }
+
+  /** Tells the replicas of one log since when their disks have lost nothing. */
+  public static Piece diskProofs(String name, List<Integer> nodes) {
+    return Piece.model("disk proofs")
+        .share(
+            () -> new AnyDiskProofs(name, nodes),
+            nodes.stream().map(AnyDiskProofs.ADDRESS::at).toList());
   }
 
   public static Piece real(String name, List<Integer> members) {

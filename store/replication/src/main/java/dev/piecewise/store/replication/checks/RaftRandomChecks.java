@@ -27,19 +27,21 @@ final class RaftRandomChecks {
   private static final RaftScenario PACED =
       RaftScenario.ofThree(new Demand(12, 12, 8).atPace(1))
           .with(
-              RaftPieces.TINY.with(new Batching(2, Integer.MAX_VALUE, 2, 1, Integer.MAX_VALUE, 2)));
+              RaftPieces.TINY.with(
+                  new Batching(2, RaftPieces.AMPLE_BYTES, 2, 1, RaftPieces.AMPLE_BYTES, 2)));
 
   /** One entry to a message, so that an old entry can arrive without the new leader's mark. */
   private static final RaftScenario UNBATCHED =
       RaftScenario.ofThree(new Demand(20, 20, 0).atPace(2))
           .with(
-              RaftPieces.TINY.with(new Batching(1, Integer.MAX_VALUE, 2, 2, Integer.MAX_VALUE, 0)));
+              RaftPieces.TINY.with(
+                  new Batching(1, RaftPieces.AMPLE_BYTES, 2, 2, RaftPieces.AMPLE_BYTES, 0)));
 
   private static final RaftScenario BUSY =
       RaftScenario.ofThree(new Demand(60, 10, 10).atPace(3))
           .with(
               RaftPieces.TINY
-                  .with(new Batching(8, 1, 40, 5, Integer.MAX_VALUE, 4))
+                  .with(new Batching(8, 1, 40, 5, RaftPieces.AMPLE_BYTES, 4))
                   .with(new Retention(2, 256, 1024, 0)));
 
   /** Replaces the leader, then two members at once, then shrinks. */
@@ -89,7 +91,7 @@ final class RaftRandomChecks {
             .search(Search.deep(STORMY, 4_000, 600)),
         UNBATCHED
             .safety("duelling-leaders")
-            .reaches("two reigns at once", RaftStates::hasTwoReigns)
+            .reaches("two leaderships at once", RaftStates::hasTwoLeaderships)
             .reachesMark("entries overwritten")
             .search(onceFounded(STORMY.crashes(0).damagedDisks(0), 4_000, 400)),
         UNBATCHED
@@ -132,12 +134,12 @@ final class RaftRandomChecks {
         moving(MOVING.progress("moving", Crash.values())).search(onceFounded(STORMY, 5_000, 500)),
         stormy(PACED.refinement("deep", RESTARTS))
             .drawingSettings()
-            .reaches("two reigns at once", RaftStates::hasTwoReigns)
+            .reaches("two leaderships at once", RaftStates::hasTwoLeaderships)
             .reachesMark("snapshot installed", "understudy answered first")
             .search(onceFounded(STORMY, 3_000, 400)),
         DIRECTORY
             .withInvariants(stormy(PACED.asDirectory().refinement("deep", RESTARTS)))
-            .reaches("two reigns at once", RaftStates::hasTwoReigns)
+            .reaches("two leaderships at once", RaftStates::hasTwoLeaderships)
             .reachesMark("snapshot installed", "understudy answered first")
             .search(onceFounded(STORMY, 3_000, 400)),
         moving(MOVING.refinement("moving", RESTARTS)).search(onceFounded(STORMY, 500, 600)));

@@ -32,8 +32,8 @@ record RaftScenario(
   }
 
   /**
-   * Begins a search where the first leader reigns, with all of its budgets unspent. The way there
-   * may take a few timers, since nothing promises that a founding needs no heartbeat.
+   * Begins a search where the first leader leaderships, with all of its budgets unspent. The way
+   * there may take a few timers, since nothing promises that a founding needs no heartbeat.
    */
   static Search onceFounded(Search search) {
     Search founding = Search.deep(Bounds.standard().timers(4), 10_000, 300);
@@ -54,8 +54,17 @@ record RaftScenario(
         members, spares, settings, demand, ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY));
   }
 
+  List<Integer> nodes() {
+    return Stream.concat(members.stream(), spares.stream()).distinct().toList();
+  }
+
   Check safety(String name, Crash... crashes) {
-    Piece system = LogPieces.promising(replicas()).and(clients());
+    return safety(name, List.of(), crashes);
+  }
+
+  Check safety(String name, List<Piece> others, Crash... crashes) {
+    Piece system =
+        others.stream().reduce(LogPieces.promising(replicas()).and(clients()), Piece::and);
     return withInvariants(named("safety", name, crashes).of(system));
   }
 
@@ -79,8 +88,12 @@ record RaftScenario(
   }
 
   Check progress(String name, Crash... crashes) {
+    return progress(name, List.of(), crashes);
+  }
+
+  Check progress(String name, List<Piece> others, Crash... crashes) {
     return named("progress", name, crashes)
-        .of(replicas().and(clients()))
+        .of(others.stream().reduce(replicas().and(clients()), Piece::and))
         .patience(10_000)
         .finishes("a leader serves, and all have caught up", RaftStates::isSettledOrExcused);
   }
@@ -96,7 +109,6 @@ record RaftScenario(
   }
 
   private Piece clients() {
-    List<Integer> nodes = Stream.concat(members.stream(), spares.stream()).distinct().toList();
-    return LogPieces.anyClient(log, nodes, demand).watchedBy("repairs", DamagedDiskMonitor::new);
+    return LogPieces.anyClient(log, nodes(), demand).watchedBy("repairs", DamagedDiskMonitor::new);
   }
 }

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 final class RaftStates {
   private RaftStates() {}
 
-  /** The first leader reigns, all is quiet, and the clients have their whole budget left. */
+  /** The first leader leaderships, all is quiet, and the clients have their whole budget left. */
   static boolean isFounded(View view) {
     return view.inFlight() == 0
         && client(view).asked() == 0
@@ -25,13 +25,13 @@ final class RaftStates {
     return any(view, each -> each.leading() && each.node() != 0);
   }
 
-  static boolean hasTwoReigns(View view) {
+  static boolean hasTwoLeaderships(View view) {
     return client(view).leaders() > 1;
   }
 
   /** A deposed leader does not know it, and its successor has applied something that it lacks. */
   static boolean hasOvertakenLeader(View view) {
-    return hasTwoReigns(view)
+    return hasTwoLeaderships(view)
         && any(view, each -> each.leading() && each.stored() < client(view).highestApplied());
   }
 

@@ -44,6 +44,7 @@ final class ReplicaRules implements StepRules {
   private long incarnation;
 
   private boolean cleared;
+  private boolean isToldOfItsDisk;
 
   @Override
   public void check(Transition step) {
@@ -73,6 +74,7 @@ final class ReplicaRules implements StepRules {
     step.sent(Raft.Reply.class).forEach(reply -> incarnation = reply.from().incarnation());
     switch (step.received()) {
       case Log.Open open -> savedPosition = Math.max(savedPosition, open.applied());
+      case Log.TrustSince _ -> isToldOfItsDisk = true;
       case Log.Checkpointed saved -> savedPosition = Math.max(savedPosition, saved.position());
       case Raft.AppendEntries append ->
           cleared |= append.cleared().filter(it -> it.incarnation() == incarnation).isPresent();
@@ -130,8 +132,9 @@ final class ReplicaRules implements StepRules {
         "a log forgets only what its client has saved",
         now.forgotten(),
         savedPosition);
+    boolean mayKeepClearance = isToldOfItsDisk && Replication.hasClearanceIn(step.disk());
     step.require(
-        !now.trusted() || then.trusted() || (cleared && !now.refilling()),
+        !now.trusted() || then.trusted() || ((cleared || mayKeepClearance) && !now.refilling()),
         "a replica that has restarted is trusted only once a leader has cleared it");
   }
 }

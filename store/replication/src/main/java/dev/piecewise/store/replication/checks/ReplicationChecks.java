@@ -20,6 +20,7 @@ public final class ReplicationChecks implements Suite {
             List.of(ThrottledWritesCheck.check()),
             DamageChecks.all(),
             DemotionChecks.all(),
+            ProvedStartChecks.all(),
             RetirementChecks.all(),
             TransferChecks.all(),
             DuplicateIdChecks.all(),

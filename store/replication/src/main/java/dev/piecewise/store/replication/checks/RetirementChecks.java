@@ -41,7 +41,7 @@ final class RetirementChecks {
   private static final ReplicationSettings ONE_BY_ONE =
       RaftPieces.TINY.with(
           new ReplicationSettings.Batching(
-              1, Integer.MAX_VALUE, 2, Log.PACE, Integer.MAX_VALUE, 0));
+              1, RaftPieces.AMPLE_BYTES, 2, Log.PACE, RaftPieces.AMPLE_BYTES, 0));
 
   private RetirementChecks() {}
 
@@ -104,7 +104,7 @@ final class RetirementChecks {
     private static final int MOST_COMMANDS = 8;
 
     private final TreeSet<Integer> unopened = new TreeSet<>(List.of(0, 1, 2, 3));
-    private final TreeMap<Integer, Long> reigns = new TreeMap<>();
+    private final TreeMap<Integer, Long> leaderships = new TreeMap<>();
     private final TreeSet<Integer> asked = new TreeSet<>();
     private final TreeSet<Integer> proposed = new TreeSet<>();
     private int commands;
@@ -117,11 +117,11 @@ final class RetirementChecks {
     public void receive(Object message, Context context) {
       int node = context.self().node();
       switch (message) {
-        case Log.BecameLeader(long reign, _) -> reigns.put(node, reign);
-        case Log.BecameFollower _ -> endReign(node);
+        case Log.BecameLeader(long leadership, _) -> leaderships.put(node, leadership);
+        case Log.BecameFollower _ -> endLeadership(node);
         case Log.MembersChanged _ -> moved = true;
         case Log.Closing() -> {
-          endReign(node);
+          endLeadership(node);
           unopened.remove(node);
           context.send(context.self(Log.REPLICA), new Log.Closed());
         }
@@ -131,8 +131,8 @@ final class RetirementChecks {
       }
     }
 
-    private void endReign(int node) {
-      reigns.remove(node);
+    private void endLeadership(int node) {
+      leaderships.remove(node);
       asked.remove(node);
       proposed.remove(node);
     }
@@ -145,7 +145,7 @@ final class RetirementChecks {
       for (int node : unopened) {
         actions.will("open at " + node, step -> open(node, step));
       }
-      reigns.forEach((node, reign) -> offerAsLeader(node, reign, actions));
+      leaderships.forEach((node, leadership) -> offerAsLeader(node, leadership, actions));
       if (moved && !retired) {
         actions.will("retire", this::retire);
       } else if (erased == 2 && returned < 2) {
@@ -153,13 +153,13 @@ final class RetirementChecks {
       }
     }
 
-    private void offerAsLeader(int node, long reign, Actions actions) {
+    private void offerAsLeader(int node, long leadership, Actions actions) {
       if (!proposed.contains(node) && commands < MOST_COMMANDS) {
         actions.may(
             "propose at " + node,
             step -> {
               proposed.add(node);
-              send(node, new Log.Propose(reign, ++commands), step);
+              send(node, new Log.Propose(leadership, ++commands), step);
             });
       }
       if (!asked.contains(node) && (!moved || returned == 2)) {
@@ -167,7 +167,10 @@ final class RetirementChecks {
             "change the members at " + node,
             step -> {
               asked.add(node);
-              send(node, new Log.ChangeMembers(reign, moved ? BACK : AWAY, moved ? 2 : 1), step);
+              send(
+                  node,
+                  new Log.ChangeMembers(leadership, moved ? BACK : AWAY, moved ? 2 : 1),
+                  step);
             });
       }
     }

@@ -103,14 +103,16 @@ final class RealTableObserver implements ModelImplementation.Portrait {
           replica.receive(
               elsewhere == null
                   ? change
-                  : new Table.ChangeMembers(change.reign(), nodes, change.epoch()),
+                  : new Table.ChangeMembers(change.leadership(), nodes, change.epoch()),
               context);
         }
-        case Log.MembersChanged(long reign, _, long epoch)
-            when elsewhere != null && elsewhere.reign() == reign && elsewhere.epoch() == epoch -> {
+        case Log.MembersChanged(long leadership, _, long epoch)
+            when elsewhere != null
+                && elsewhere.leadership() == leadership
+                && elsewhere.epoch() == epoch -> {
           context.send(
               context.self(Table.CLIENT),
-              new Table.MembersChanged(reign, elsewhere.members(), epoch));
+              new Table.MembersChanged(leadership, elsewhere.members(), epoch));
           elsewhere = null;
         }
         default -> replica.receive(message, context);

@@ -11,6 +11,9 @@ import java.util.List;
 
 /** The production table as a piece, with settings so small that short runs save and copy. */
 public final class RealTablePieces {
+  /** More than a search writes. */
+  private static final long AMPLE_BYTES = 4 << 20;
+
   private static final Duration ANY_TIME = Duration.ofSeconds(1);
 
   /** A chunk holds a few rows, and a few commands are worth a sync. */
@@ -21,7 +24,7 @@ public final class RealTablePieces {
 
   /** One row to a chunk, and two tries for each. */
   public static TableSettings tiny(int saveAfterCommands) {
-    return tiny(saveAfterCommands, Long.MAX_VALUE);
+    return tiny(saveAfterCommands, AMPLE_BYTES);
   }
 
   /** The same, but each row uses up a burst, so copies wait for timers. */
@@ -31,7 +34,7 @@ public final class RealTablePieces {
 
   private static TableSettings tiny(long saveAfterCommands, long burstBytes) {
     return new TableSettings(
-        saveAfterCommands, Long.MAX_VALUE, ANY_TIME, 1, ANY_TIME, 2, burstBytes, ANY_TIME);
+        saveAfterCommands, AMPLE_BYTES, ANY_TIME, 1, ANY_TIME, 2, burstBytes, ANY_TIME);
   }
 
   public static Piece replicas(String name, List<Integer> nodes, TableSettings settings) {

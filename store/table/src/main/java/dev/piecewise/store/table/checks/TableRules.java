@@ -7,7 +7,6 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.table.SnapshotTransfer;
-import dev.piecewise.store.table.StoredTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,12 +15,14 @@ import java.util.TreeMap;
 
 /** The rules for each step of one table replica, from its messages and its disk. */
 final class TableRules implements StepRules {
-  /** The reign in which it leads, or 0. */
-  private long reign;
+  /** The leadership in which it leads, or 0. */
+  private long leadership;
 
-  private long appliedInReign;
+  private long appliedInLeadership;
 
-  /** The highest id that it has asked the log to confirm in the reign, and that was confirmed. */
+  /**
+   * The highest id that it has asked the log to confirm in the leadership, and that was confirmed.
+   */
   private long asked;
 
   private long confirmed;
@@ -60,19 +61,19 @@ final class TableRules implements StepRules {
   private long take(Transition step) {
     switch (step.received()) {
       case Log.BecameLeader leader -> {
-        reign = leader.reign();
-        appliedInReign = 0;
+        leadership = leader.leadership();
+        appliedInLeadership = 0;
         asked = 0;
         confirmed = 0;
         askedBefore.clear();
       }
-      case Log.BecameFollower _ -> reign = 0;
+      case Log.BecameFollower _ -> leadership = 0;
       case Log.LeadershipConfirmed it -> confirmed = Math.max(confirmed, it.id());
-      case Table.ConfirmLeadership it when it.reign() == reign ->
+      case Table.ConfirmLeadership it when it.leadership() == leadership ->
           askedBefore.put(it.number(), asked);
       case Table.Write write -> checkProposal(step, write);
       case Log.Apply apply -> {
-        appliedInReign++;
+        appliedInLeadership++;
         copiedTo = Bytes.EMPTY;
         return apply.position();
       }
@@ -105,11 +106,11 @@ final class TableRules implements StepRules {
   private void checkProposal(Transition step, Table.Write write) {
     for (Log.Propose proposal : step.sent(Log.Propose.class)) {
       step.require(
-          write.reign() == reign
+          write.leadership() == leadership
               && ((Log.HasDependencies) proposal.command())
-                  .cited()
+                  .dependencies()
                   .containsAll(write.dependencies()),
-          "a write is proposed only in its own reign, and with its dependencies",
+          "a write is proposed only in its own leadership, and with its dependencies",
           write);
     }
   }
@@ -132,17 +133,17 @@ final class TableRules implements StepRules {
       case Log.ConfirmLeadership it -> asked = it.id();
       case Table.Written it ->
           step.require(
-              it.reign() == reign && it.number() <= appliedInReign,
+              it.leadership() == leadership && it.number() <= appliedInLeadership,
               "a write is acknowledged only once the log has committed it",
               it);
       case Table.Rows it ->
           step.require(
-              it.reign() == reign && (confirmed > 0 || appliedInReign > 0),
-              "queries are answered only once the log has shown the reign to be real",
+              it.leadership() == leadership && (confirmed > 0 || appliedInLeadership > 0),
+              "queries are answered only once the log has shown the leadership to be real",
               it);
       case Table.LeadershipConfirmed it ->
           step.require(
-              it.reign() == reign
+              it.leadership() == leadership
                   && confirmed > askedBefore.getOrDefault(it.number(), Long.MAX_VALUE),
               "leadership is confirmed only by an answer that the log has given since the request",
               it);
@@ -159,16 +160,13 @@ final class TableRules implements StepRules {
   }
 
   private void checkChunk(Transition step, SnapshotTransfer.Chunk chunk) {
-    var rows = new ArrayList<Disk.Row>();
+    var rows = new ArrayList<Disk.Change>();
     new TreeMap<>(step.disk())
         .subMap(chunk.from(), chunk.to())
-        .forEach((key, value) -> rows.add(new Disk.Row(key, value)));
-    long exactFrom = TableStates.exactFrom(step.disk());
-    if (position < exactFrom) {
-      rows.add(new Disk.Row(StoredTable.COPIED_KEY, exactFrom));
-    }
+        .forEach((key, value) -> rows.add(new Disk.Put(key, value)));
+    long exactFrom = Math.max(position, TableStates.exactFrom(step.disk()));
     step.require(
-        chunk.position() == position && chunk.rows().equals(rows),
+        chunk.position() == position && chunk.exactFrom() == exactFrom && chunk.rows().equals(rows),
         "a chunk has every row of its range, and the table's position",
         chunk);
   }

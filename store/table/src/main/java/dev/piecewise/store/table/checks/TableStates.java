@@ -67,7 +67,7 @@ public final class TableStates {
   }
 
   /** The invariant that copying in place rests on. */
-  static boolean noRowIsBehind(View view) {
+  public static boolean noRowIsBehind(View view) {
     return !any(view, Replica::isBehind);
   }
 
@@ -77,7 +77,7 @@ public final class TableStates {
     return replicas(view, log, nodes, committed).noneMatch(Replica::isBehind);
   }
 
-  static boolean noneIsTorn(View view) {
+  public static boolean noneIsTorn(View view) {
     return !any(view, Replica::isTorn);
   }
 

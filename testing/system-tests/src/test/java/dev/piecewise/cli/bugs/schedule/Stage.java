@@ -20,15 +20,15 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.coordinator.checks.CoordinatorPieces;
+import dev.piecewise.store.frontend.connection.ConnectionSettings;
+import dev.piecewise.store.frontend.connection.SocketProtocol;
+import dev.piecewise.store.frontend.connection.model.AnySocket.Habits;
+import dev.piecewise.store.frontend.connection.model.ConnectionPieces;
 import dev.piecewise.store.participant.ParticipantSettings;
 import dev.piecewise.store.participant.checks.ParticipantPieces;
 import dev.piecewise.store.proof.StorePlan;
 import dev.piecewise.store.replication.ReplicationSettings;
 import dev.piecewise.store.replication.checks.RaftPieces;
-import dev.piecewise.store.server.connection.ConnectionSettings;
-import dev.piecewise.store.server.connection.SocketProtocol;
-import dev.piecewise.store.server.connection.model.AnySocket.Habits;
-import dev.piecewise.store.server.connection.model.ConnectionPieces;
 import dev.piecewise.store.table.checks.RealTablePieces;
 import java.time.Duration;
 import java.util.List;
@@ -58,7 +58,8 @@ final class Stage {
           ParticipantPieces.TIGHT.patience(),
           ParticipantPieces.PLAIN.copying(),
           Duration.ofDays(1),
-          Optional.empty());
+          Optional.empty(),
+          new ParticipantSettings.Upkeep(Duration.ofDays(1), 6, 2));
 
   private static final ShardMap MAP = ShardMap.even(List.of(List.of(0, 1, 2), List.of(3, 4, 5)));
   private static final List<Integer> CLIENTS = List.of(10, 11, 12);
@@ -77,6 +78,7 @@ final class Stage {
           case "log" -> log("0", words.size() > 2 ? numbers(words.get(2)) : List.of(0, 1, 2));
           case "store" -> store(String.join("\n", lines));
           case "cluster" -> cluster(lines);
+          case "check" -> declared(words.get(2));
           default -> throw new Schedule.Astray("there is no such stage");
         };
     return check.faults(Faults.lossy().crashing(Crash.values()));
@@ -128,14 +130,17 @@ final class Stage {
         .within(ConnectionPieces.anyClients(coordinators, habits));
   }
 
+  private static Check declared(String name) {
+    return new StorePlan()
+        .checks().stream()
+            .filter(check -> check.name().equals(name))
+            .findFirst()
+            .orElseThrow(() -> new Schedule.Astray("the plan has no such check"));
+  }
+
   /** The whole of a cluster of four nodes, with its directory and hosts. */
   private static Check cluster(List<String> lines) {
-    Check whole =
-        new StorePlan()
-            .checks().stream()
-                .filter(check -> check.name().equals("store.resharding"))
-                .findFirst()
-                .orElseThrow();
+    Check whole = declared("store.resharding");
     List<TopologyChange> changes =
         lines.stream().filter(line -> line.startsWith("order ")).map(Stage::changeOf).toList();
     return Check.named("cluster")

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.view.Browser;
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.admin.Status;
-import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -122,8 +122,8 @@ class StatusPageTest {
                 List.of(0, 1, 2),
                 "directory_state",
                 "healthy",
-                "witness",
-                Map.of("folder", MARKUP, "state", "ok"))),
+                "witnesses",
+                List.of(Map.of("address", MARKUP, "state", "down")))),
         Status.class);
   }
 }

@@ -65,8 +65,8 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
     int untakenBytes;
     Log.FetchSnapshot fetchSnapshot;
 
-    /** The reign that it is in, or 0. */
-    long reign;
+    /** The leadership that it is in, or 0. */
+    long leadership;
 
     int unapplied;
     long asked;
@@ -95,11 +95,11 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
 
   /** How many clients think that they lead. */
   public long leaders() {
-    return clients.values().stream().filter(client -> client.reign > 0).count();
+    return clients.values().stream().filter(client -> client.leadership > 0).count();
   }
 
   public boolean leads(int node) {
-    return clients.get(node).reign > 0;
+    return clients.get(node).leadership > 0;
   }
 
   public long applied(int node) {
@@ -123,7 +123,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
     return clients.get(node).gone;
   }
 
-  /** Whether one client leads, and has the answer to all that it asked in its reign. */
+  /** Whether one client leads, and has the answer to all that it asked in its leadership. */
   public boolean isServed(List<Integer> members) {
     return leaders() == 1
         && clients.values().stream()
@@ -140,16 +140,16 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
     switch (notice) {
       case Log.Apply(long position, _) -> {
         client.applied = position;
-        client.unapplied -= client.reign > 0 ? 1 : 0;
+        client.unapplied -= client.leadership > 0 ? 1 : 0;
         client.untakenBytes += demand.commandBytes();
         if (position % demand.pace() == 0 || client.untakenBytes >= Log.PACE_BYTES) {
           client.untakenBytes = 0;
           context.send(context.self(Log.REPLICA), new Log.Applied(position));
         }
       }
-      case Log.BecameLeader(long reign, _) -> client.reign = reign;
+      case Log.BecameLeader(long leadership, _) -> client.leadership = leadership;
       case Log.BecameFollower _ -> {
-        client.reign = 0;
+        client.leadership = 0;
         client.unapplied = 0;
         client.asked = 0;
         client.confirmed = 0;
@@ -192,7 +192,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
           } else {
             offerSave(node, client, actions);
           }
-          if (client.reign > 0) {
+          if (client.leadership > 0) {
             offerRequests(node, client, actions);
           }
         });
@@ -241,7 +241,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
           "propose at " + node,
           context -> {
             client.unapplied++;
-            ask(node, new Log.Propose(client.reign, demand.command(++proposals)), context);
+            ask(node, new Log.Propose(client.leadership, demand.command(++proposals)), context);
           });
     }
     if (confirms < demand.confirms()) {
@@ -249,7 +249,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
           "confirm at " + node,
           context -> {
             confirms++;
-            ask(node, new Log.ConfirmLeadership(client.reign, ++client.asked), context);
+            ask(node, new Log.ConfirmLeadership(client.leadership, ++client.asked), context);
           });
     }
     if (changes < demand.changes().size()) {
@@ -257,7 +257,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
           "change the members at " + node,
           context -> {
             client.wanted = demand.changes().get(changes++);
-            ask(node, new Log.ChangeMembers(client.reign, client.wanted, changes), context);
+            ask(node, new Log.ChangeMembers(client.leadership, client.wanted, changes), context);
           });
     }
   }

@@ -25,11 +25,11 @@ import java.util.stream.LongStream;
 
 /**
  * Everything that a {@link Log} may do: one list of committed commands, which each replica applies
- * at its own pace, and one newest reign, whose proposals may still join that list.
+ * at its own pace, and one newest leadership, whose proposals may still join that list.
  *
  * <p>It keeps what makes replication dangerous. A leader can be deposed without being told, or even
- * before it is told that it leads. A deposed reign's proposals can commit until the next reign
- * begins. Hints can be wrong, and a replica that lags can be sent to fetch a snapshot.
+ * before it is told that it leads. A deposed leadership's proposals can commit until the next
+ * leadership begins. Hints can be wrong, and a replica that lags can be sent to fetch a snapshot.
  *
  * <p>Its progress assumes what {@link Log} says of availability.
  */
@@ -42,7 +42,7 @@ public final class LogModel implements SharedModel<Log.Request> {
 
   private long length;
 
-  /** The newest reign's proposals that have not committed, oldest first. */
+  /** The newest leadership's proposals that have not committed, oldest first. */
   private final List<Object> proposed = new ArrayList<>();
 
   /** The first is preferred as the first leader. */
@@ -51,13 +51,15 @@ public final class LogModel implements SharedModel<Log.Request> {
   /** Every node that was ever a member, or asked to be. No other takes part. */
   private final TreeSet<Integer> involved = new TreeSet<>();
 
-  /** The node that is in the newest reign, or {@code NOBODY} if that has followed or crashed. */
+  /**
+   * The node that is in the newest leadership, or {@code NOBODY} if that has followed or crashed.
+   */
   private int newest = NOBODY;
 
-  /** Whether a majority still supports the newest reign. */
+  /** Whether a majority still supports the newest leadership. */
   private boolean supported;
 
-  /** Whether there has been any reign or crash, after which no leader is preferred. */
+  /** Whether there has been any leadership or crash, after which no leader is preferred. */
   private boolean begun;
 
   /** The highest position that any client holds durably, so that a replica may have forgotten. */
@@ -119,7 +121,7 @@ public final class LogModel implements SharedModel<Log.Request> {
     return LongStream.rangeClosed(1, length).mapToObj(committed::get).toList();
   }
 
-  /** The node whose reign a majority supports, or {@link Log#NOBODY}. */
+  /** The node whose leadership a majority supports, or {@link Log#NOBODY}. */
   public int leader() {
     return supported ? newest : NOBODY;
   }
@@ -150,7 +152,12 @@ public final class LogModel implements SharedModel<Log.Request> {
           involved.addAll(founders);
         }
       }
-      case Log.ListedInTopology _, Log.DiskRolledBack _, Log.DiskInDoubt _ -> {}
+      case Log.ListedInTopology _,
+          Log.DiskRolledBack _,
+          Log.DiskInDoubt _,
+          Log.TrustSince _,
+          Log.DiskVouched _ -> {}
+      case Log.SetFitness _ -> {}
       case Log.VerifyDependency _,
           Log.DependenciesVerified _,
           Log.RollbackCheck _,
@@ -176,13 +183,13 @@ public final class LogModel implements SharedModel<Log.Request> {
         Require.ofSender(position <= replica.applied, "a client saves only what it has applied");
         saved = Math.max(saved, position);
       }
-      case Log.Propose(long reign, Object command) -> {
-        if (replica.isIn(reign) && replica.node == newest) {
+      case Log.Propose(long leadership, Object command) -> {
+        if (replica.isIn(leadership) && replica.node == newest) {
           proposed.add(command);
         }
       }
-      case Log.ConfirmLeadership(long reign, long id) -> {
-        if (replica.isIn(reign) && replica.node == leader()) {
+      case Log.ConfirmLeadership(long leadership, long id) -> {
+        if (replica.isIn(leadership) && replica.node == leader()) {
           replica.confirmable.add(id);
         }
       }
@@ -195,7 +202,7 @@ public final class LogModel implements SharedModel<Log.Request> {
         List<Integer> wanted = change.members();
         Require.ofSender(
             !wanted.isEmpty() && replicas.keySet().containsAll(wanted), "members run replicas");
-        if (replica.isIn(change.reign())) {
+        if (replica.isIn(change.leadership())) {
           involved.addAll(wanted);
           replica.wanted = replica.node == newest ? change : null;
         }
@@ -220,13 +227,18 @@ public final class LogModel implements SharedModel<Log.Request> {
   @Override
   public Optional<Object> abstractionOf(Object message) {
     return switch (message) {
-      case Log.BecameLeader(long reign, LeadershipStart(LogDependency start, _, _, _)) ->
+      case Log.BecameLeader(long leadership, LeadershipStart(LogDependency start, _, _, _)) ->
           Optional.of(
               new Log.BecameLeader(
-                  reign,
+                  leadership,
                   new LeadershipStart(
                       LogDependency.startOf(start.shard()).after(start.position()))));
-      case Log.ListedInTopology _, Log.DiskInDoubt _, Log.CaughtUp _, Log.DependencyMessage _ ->
+      case Log.ListedInTopology _,
+          Log.DiskInDoubt _,
+          Log.TrustSince _,
+          Log.DiskVouched _,
+          Log.CaughtUp _,
+          Log.DependencyMessage _ ->
           Optional.empty();
       default -> Optional.of(message);
     };
@@ -281,7 +293,7 @@ public final class LogModel implements SharedModel<Log.Request> {
     String step = "apply at " + replica.node;
     Consumer<ModelContext> apply = context -> apply(replica, context);
     if (replica.leading && replica.node != newest) {
-      if (replica.applied < replica.reignEnd) {
+      if (replica.applied < replica.leadershipEnd) {
         actions.may(step, apply);
       }
     } else if (replica.applied < length) {
@@ -295,7 +307,9 @@ public final class LogModel implements SharedModel<Log.Request> {
     if (replica.applied == length) {
       committed.put(++length, proposed.removeFirst());
       if (committed.get(length) instanceof Log.HasDependencies command) {
-        command.cited().forEach(it -> dependencies.merge(it.shard(), it, LogDependency::orLater));
+        command
+            .dependencies()
+            .forEach(it -> dependencies.merge(it.shard(), it, LogDependency::orLater));
       }
     }
     Object command = committed.get(replica.applied + 1);
@@ -314,13 +328,13 @@ public final class LogModel implements SharedModel<Log.Request> {
     }
     if (begun) {
       actions.mishap(
-          "announce a lost reign at " + replica.node, context -> announce(replica, context));
+          "announce a lost leadership at " + replica.node, context -> announce(replica, context));
     }
   }
 
   private void takeOver(ModelReplica replica, ModelContext context) {
     if (newest != NOBODY) {
-      replicas.get(newest).reignEnd = length;
+      replicas.get(newest).leadershipEnd = length;
     }
     proposed.clear();
     newest = replica.node;
@@ -334,7 +348,7 @@ public final class LogModel implements SharedModel<Log.Request> {
     replica.hint = NOBODY;
     var position = new LogDependency(ReplicaGroup.idOf(name), 0, restarts, 0, replica.applied);
     var start = new LeadershipStart(position, List.copyOf(dependencies.values()), 0);
-    tell(replica, new Log.BecameLeader(++replica.reigns, start), context);
+    tell(replica, new Log.BecameLeader(++replica.leaderships, start), context);
   }
 
   private void offerAnswers(ModelReplica replica, Actions actions) {
@@ -345,7 +359,7 @@ public final class LogModel implements SharedModel<Log.Request> {
           "confirm " + id + " at " + replica.node,
           context -> {
             replica.confirmable.removeIf(each -> each <= id);
-            tell(replica, new Log.LeadershipConfirmed(replica.reigns, id), context);
+            tell(replica, new Log.LeadershipConfirmed(replica.leaderships, id), context);
           });
     }
     if (replica.wanted != null) {
@@ -364,7 +378,7 @@ public final class LogModel implements SharedModel<Log.Request> {
     if (replica.node == newest && !members.contains(newest)) {
       supported = false;
     }
-    tell(replica, new Log.MembersChanged(replica.reigns, members, epoch), context);
+    tell(replica, new Log.MembersChanged(replica.leaderships, members, epoch), context);
   }
 
   private void offerFollow(ModelReplica replica, Actions actions) {

@@ -10,17 +10,17 @@ import java.util.List;
 import java.util.TreeMap;
 
 /**
- * What a client may rely on, stated without the model: one order of commands, reigns that apply
- * only their own proposals, and no confirmation of a reign that has been overtaken.
+ * What a client may rely on, stated without the model: one order of commands, leaderships that
+ * apply only their own proposals, and no confirmation of a leadership that has been overtaken.
  */
 public final class LogSafetyMonitor implements Monitor {
   /** What one replica has told its client since the node started. */
   private static final class Stream {
     long applied;
-    long reign;
+    long leadership;
     final List<Object> proposed = new ArrayList<>();
 
-    /** The first request to confirm that came after another reign had applied something. */
+    /** The first request to confirm that came after another leadership had applied something. */
     long firstStale = Long.MAX_VALUE;
   }
 
@@ -41,10 +41,10 @@ public final class LogSafetyMonitor implements Monitor {
   private void onRequest(Stream stream, Log.Request request) {
     switch (request) {
       case Log.Open(long applied, _) -> stream.applied = applied;
-      case Log.Propose(long reign, Object command) when reign == stream.reign ->
+      case Log.Propose(long leadership, Object command) when leadership == stream.leadership ->
           stream.proposed.add(command);
-      case Log.ConfirmLeadership(long reign, long id)
-          when reign == stream.reign && isOvertaken(stream) ->
+      case Log.ConfirmLeadership(long leadership, long id)
+          when leadership == stream.leadership && isOvertaken(stream) ->
           stream.firstStale = Math.min(stream.firstStale, id);
       default -> {}
     }
@@ -53,26 +53,27 @@ public final class LogSafetyMonitor implements Monitor {
   private void onNotice(Stream stream, Log.Notice notice) {
     switch (notice) {
       case Log.Apply(long position, Object command) -> onApply(stream, position, command);
-      case Log.BecameLeader(long reign, LeadershipStart start) -> onLeading(stream, reign, start);
+      case Log.BecameLeader(long leadership, LeadershipStart start) ->
+          onLeading(stream, leadership, start);
       case Log.BecameFollower _ -> {
-        stream.reign = 0;
+        stream.leadership = 0;
         stream.proposed.clear();
         stream.firstStale = Long.MAX_VALUE;
       }
       case Log.LeadershipConfirmed(_, long id) ->
-          Require.that(id < stream.firstStale, "a confirmed reign has missed no command");
+          Require.that(id < stream.firstStale, "a confirmed leadership has missed no command");
       case Log.FetchSnapshot _, Log.SkipTo _, Log.MembersChanged _, Log.Closing _ -> {}
     }
   }
 
-  private void onLeading(Stream stream, long reign, LeadershipStart start) {
-    stream.reign = reign;
+  private void onLeading(Stream stream, long leadership, LeadershipStart start) {
+    stream.leadership = leadership;
     Require.that(
         start.position().position() == stream.applied, "a leader starts where its client is");
     for (Object command : order.subList(0, (int) Math.min(stream.applied, order.size()))) {
       if (command instanceof Log.HasDependencies dependent) {
         Require.that(
-            dependent.cited().stream().allMatch(it -> it.isImpliedBy(start.dependencies())),
+            dependent.dependencies().stream().allMatch(it -> it.isImpliedBy(start.dependencies())),
             "a leader knows all that its log depends on");
       }
     }
@@ -86,9 +87,9 @@ public final class LogSafetyMonitor implements Monitor {
     Require.that(
         order.get((int) position - 1).equals(command), "every replica applies the same commands");
     Require.that(
-        stream.reign == 0
+        stream.leadership == 0
             || (!stream.proposed.isEmpty() && stream.proposed.removeFirst().equals(command)),
-        "a reign applies only its own proposals, in order");
+        "a leadership applies only its own proposals, in order");
   }
 
   private boolean isOvertaken(Stream stream) {

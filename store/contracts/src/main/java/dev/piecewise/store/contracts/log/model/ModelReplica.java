@@ -23,24 +23,24 @@ final class ModelReplica {
   long owed;
 
   int hint = Log.NOBODY;
-  long reigns;
+  long leaderships;
   boolean leading;
 
-  /** Once a later reign has begun: the last position that this one filled. Else 0. */
-  long reignEnd;
+  /** Once a later leadership has begun: the last position that this one filled. Else 0. */
+  long leadershipEnd;
 
-  /** Requests that came while the reign was the newest, and are not answered yet. */
+  /** Requests that came while the leadership was the newest, and are not answered yet. */
   final List<Long> confirmable = new ArrayList<>();
 
-  /** The change that this reign was last asked for, or null. */
+  /** The change that this leadership was last asked for, or null. */
   Log.ChangeMembers wanted;
 
   ModelReplica(int node) {
     this.node = node;
   }
 
-  boolean isIn(long reign) {
-    return leading && reign == reigns;
+  boolean isIn(long leadership) {
+    return leading && leadership == leaderships;
   }
 
   void advanceTo(long position) {
@@ -53,7 +53,7 @@ final class ModelReplica {
   void follow(int leader) {
     hint = leader;
     leading = false;
-    reignEnd = 0;
+    leadershipEnd = 0;
     confirmable.clear();
     wanted = null;
   }

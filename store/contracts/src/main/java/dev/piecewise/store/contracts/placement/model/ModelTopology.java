@@ -8,6 +8,7 @@ import dev.piecewise.store.contracts.placement.ClusterMember.Role;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.UserList;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,6 +26,7 @@ final class ModelTopology {
   private final List<String> peers = new ArrayList<>();
   private final TreeSet<Integer> usedIds = new TreeSet<>();
   private final TreeSet<String> users = new TreeSet<>();
+  private final TreeSet<String> guards = new TreeSet<>();
   private final int founders;
 
   ModelTopology(Topology topology, int replicas) {
@@ -46,6 +48,10 @@ final class ModelTopology {
     return Math.min(replicas, holders + Collections.frequency(roles, Role.DRAINED));
   }
 
+  int nodes() {
+    return roles.size();
+  }
+
   boolean isDrained(int node) {
     return roles.get(node) == Role.DRAINED;
   }
@@ -60,6 +66,8 @@ final class ModelTopology {
     return switch (topologyChange) {
       case TopologyChange.Split split -> foregoneSplit(split);
       case TopologyChange.Move move -> foregoneMove(move.to());
+      case TopologyChange.Lead(_, int node) ->
+          node < 0 || node >= roles.size() ? refusal(Reason.NO_SUCH_NODE, node) : Optional.empty();
       case TopologyChange.Drain(int node) -> foregoneRole(node, Role.DRAINED);
       case TopologyChange.Undrain(int node) -> foregoneRole(node, Role.HOLDER);
       case TopologyChange.Remove(int node) -> foregoneRemoval(node);
@@ -155,6 +163,16 @@ final class ModelTopology {
   ChangeOutcome change(TopologyChange.OfUsers change) {
     if (change instanceof TopologyChange.SetUser(String name, _)) {
       users.add(name);
+      return new ChangeOutcome.Done();
+    } else if (change instanceof TopologyChange.SetGuard(String pattern, boolean guarded)) {
+      if (!guarded) {
+        guards.remove(pattern);
+      } else if (guards.size() < UserList.MOST_GUARDS || guards.contains(pattern)) {
+        guards.add(pattern);
+      } else {
+        return new ChangeOutcome.Refused(
+            ChangeOutcome.Reason.TOO_MANY_GUARDS, UserList.MOST_GUARDS);
+      }
       return new ChangeOutcome.Done();
     }
     int before = users.size();

@@ -133,6 +133,7 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
       case TopologyChange.Fenced(_, var change) ->
           request.changeOutcome = modelTopology.change(change);
       case TopologyChange.Move _,
+          TopologyChange.Lead _,
           TopologyChange.SetWitness _,
           TopologyChange.Unpin _,
           TopologyChange.DeclareLost _,
@@ -149,19 +150,33 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
                     && other.topologyChange.equals(new TopologyChange.Drain(node)));
   }
 
-  /** The ways in which a sound request may fail, since nodes seem to be down or it is late. */
+  /** The ways in which a sound request may fail, since nodes seem down or full, or it is late. */
   private List<ChangeOutcome> excusesFor(TopologyChange topologyChange) {
     var tooFew = new ChangeOutcome.Refused(Reason.TOO_FEW_NODES, modelTopology.groupSize());
     return switch (topologyChange) {
-      case TopologyChange.Split(int shard, _) ->
-          List.of(new ChangeOutcome.Refused(Reason.SHARD_DOWN, shard), tooFew);
+      case TopologyChange.Split(int shard, _) -> {
+        var excuses =
+            new ArrayList<ChangeOutcome>(
+                List.of(new ChangeOutcome.Refused(Reason.SHARD_DOWN, shard), tooFew));
+        for (int node = 0; node < modelTopology.nodes(); node++) {
+          excuses.add(new ChangeOutcome.Refused(Reason.NO_ROOM, node));
+        }
+        yield excuses;
+      }
       case TopologyChange.Move(int shard, List<Integer> to) -> {
         var excuses = new ArrayList<ChangeOutcome>();
         excuses.add(new ChangeOutcome.RolledBack());
         excuses.add(new ChangeOutcome.Refused(Reason.SHARD_DOWN, shard));
         to.forEach(node -> excuses.add(new ChangeOutcome.Refused(Reason.NODE_DOWN, node)));
+        to.forEach(node -> excuses.add(new ChangeOutcome.Refused(Reason.NO_ROOM, node)));
         yield excuses;
       }
+      case TopologyChange.Lead(int shard, int node) ->
+          List.of(
+              new ChangeOutcome.RolledBack(),
+              new ChangeOutcome.Refused(Reason.NOT_A_MEMBER, node),
+              new ChangeOutcome.Refused(Reason.NODE_DOWN, node),
+              new ChangeOutcome.Refused(Reason.SHARD_DOWN, shard));
       case TopologyChange.Drain _ -> List.of(tooFew);
       case TopologyChange.Fenced _ ->
           List.of(

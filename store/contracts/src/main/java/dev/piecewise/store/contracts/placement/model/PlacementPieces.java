@@ -2,10 +2,10 @@ package dev.piecewise.store.contracts.placement.model;
 
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.placement.Identity;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
-import dev.piecewise.store.contracts.placement.Witness;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -31,10 +31,10 @@ public final class PlacementPieces {
     return Piece.model("placement model").share(model, desks);
   }
 
-  /** The witness, with a store on each of these nodes. Some locations may hang for good. */
-  public static Piece witness(List<Integer> nodes, List<String> hung) {
-    return Piece.model("witness")
-        .share(() -> new WitnessModel(hung), nodes.stream().map(Witness.STORE::at).toList());
+  /** The witnesses, and the identity of each of these nodes. */
+  public static Piece witnesses(List<Integer> nodes, IdentityModel.Witnesses witnesses) {
+    return Piece.model("witnesses")
+        .share(() -> new IdentityModel(witnesses), nodes.stream().map(Identity.NODE::at).toList());
   }
 
   public static Piece anyOperator(List<Integer> nodes, List<TopologyChange> changes, int window) {
@@ -54,6 +54,6 @@ public final class PlacementPieces {
   public static Piece promising(Piece placed, Topology founding) {
     return placed
         .watchedBy("needed replicas", () -> new SafeRetirementMonitor(founding))
-        .watchedBy("true charts", TopologyAgreementMonitor::new);
+        .watchedBy("true topologies", TopologyAgreementMonitor::new);
   }
 }

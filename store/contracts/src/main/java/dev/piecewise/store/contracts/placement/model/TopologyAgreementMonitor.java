@@ -17,12 +17,12 @@ import java.util.TreeSet;
  * them. A node that has been removed stays so, and is given no replica.
  */
 public final class TopologyAgreementMonitor implements Monitor {
-  private final TreeMap<Long, Topology> charts = new TreeMap<>();
+  private final TreeMap<Long, Topology> topologies = new TreeMap<>();
   private final TreeSet<Long> splitsDone = new TreeSet<>();
 
   /** The latest topology that any node has shown, or {@link Topology#NONE}. */
   public Topology latest() {
-    return charts.isEmpty() ? Topology.NONE : charts.get(charts.lastKey());
+    return topologies.isEmpty() ? Topology.NONE : topologies.get(topologies.lastKey());
   }
 
   @Override
@@ -35,18 +35,18 @@ public final class TopologyAgreementMonitor implements Monitor {
   }
 
   private void judge(Topology topology) {
-    Topology before = charts.put(topology.epoch(), topology);
-    Require.that(before == null || before.equals(topology), "an epoch has one chart");
+    Topology before = topologies.put(topology.epoch(), topology);
+    Require.that(before == null || before.equals(topology), "an epoch has one topology");
     if (before == null) {
-      Optional.ofNullable(charts.lowerEntry(topology.epoch()))
+      Optional.ofNullable(topologies.lowerEntry(topology.epoch()))
           .ifPresent(earlier -> judgeRemovals(earlier.getValue(), topology));
-      Optional.ofNullable(charts.higherEntry(topology.epoch()))
+      Optional.ofNullable(topologies.higherEntry(topology.epoch()))
           .ifPresent(later -> judgeRemovals(topology, later.getValue()));
     }
     for (ShardMap.Range range : topology.map().ranges()) {
       Require.that(
           range.epoch() == ShardMap.FOUNDING || splitsDone.contains(range.epoch()),
-          "a chart shows only splits that are done");
+          "a topology shows only splits that are done");
     }
   }
 

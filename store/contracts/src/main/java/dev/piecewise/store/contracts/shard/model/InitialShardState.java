@@ -15,7 +15,7 @@ import java.util.List;
  * recording starts from this.
  *
  * @param gifts what it has handed over
- * @param cleared what it had heard when it thinned its votes
+ * @param cleared what it had heard when it collected its votes
  */
 public record InitialShardState(
     int shard,
@@ -29,7 +29,7 @@ public record InitialShardState(
   /**
    * Below these stamps, votes are forgotten, are cast no more, and have ever been cast.
    *
-   * @param noted other stamps that the shard has stored, and may yet name to its fellows
+   * @param noted other stamps that the shard has stored, and may yet name to its peers
    */
   public record Marks(long forgottenBelow, long sealedBelow, long votedBelow, List<Long> noted) {}
 

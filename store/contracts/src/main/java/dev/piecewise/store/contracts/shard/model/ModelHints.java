@@ -23,8 +23,8 @@ final class ModelHints {
   private final SortedMap<Ref<Shard.Reply>, List<Shard.Hint>> clients =
       new TreeMap<>(ModelVote.ByName.INSTANCE);
 
-  /** The same for fellow shards. */
-  private final SortedMap<Ref<PeerShard.Message>, List<PeerShard.Message>> fellows =
+  /** The same for peer shards. */
+  private final SortedMap<Ref<PeerShard.Message>, List<PeerShard.Message>> peers =
       new TreeMap<>(ModelVote.ByName.INSTANCE);
 
   /** When the transactions were born that have asked for votes across shards. */
@@ -38,7 +38,7 @@ final class ModelHints {
 
   void meet(Ref<?> asker) {
     if (asker.face().equals(PeerShard.SHARD)) {
-      fellows.putIfAbsent(asker.as(PeerShard.SHARD), new ArrayList<>());
+      peers.putIfAbsent(asker.as(PeerShard.SHARD), new ArrayList<>());
     } else {
       clients.putIfAbsent(asker.as(Shard.CLIENT), new ArrayList<>());
     }
@@ -51,7 +51,7 @@ final class ModelHints {
 
   void reroute(Ref<?> asker, ShardMap.Range route) {
     if (asker.face().equals(PeerShard.SHARD)) {
-      addOnce(fellows.get(asker.as(PeerShard.SHARD)), new PeerShard.Rerouted(route));
+      addOnce(peers.get(asker.as(PeerShard.SHARD)), new PeerShard.Rerouted(route));
     } else {
       owe(asker.as(Shard.CLIENT), new Shard.Rerouted(route));
     }
@@ -68,14 +68,13 @@ final class ModelHints {
             it -> it.send(client, new Shard.ClockHint(it.choose(List.copyOf(births.reversed())))));
       }
     }
-    for (Ref<PeerShard.Message> fellow : actions.among(Ref.class, fellows.keySet())) {
-      offerOwed(actions, splitLineage, fellow, fellows.get(fellow));
+    for (Ref<PeerShard.Message> peer : actions.among(Ref.class, peers.keySet())) {
+      offerOwed(actions, splitLineage, peer, peers.get(peer));
       var news = new ArrayList<PeerShard.Message>();
       splitLineage.routes().forEach(route -> news.add(new PeerShard.Rerouted(route)));
       splitLineage.relocations().forEach(owner -> news.add(new PeerShard.Relocated(owner)));
       if (!news.isEmpty()) {
-        actions.mishap(
-            "send news to " + fellow, it -> splitLineage.send(fellow, it.choose(news), it));
+        actions.mishap("send news to " + peer, it -> splitLineage.send(peer, it.choose(news), it));
       }
     }
   }

@@ -42,7 +42,14 @@ final class ModelScan {
   void wrote(SubtransactionId part, Bytes key, boolean flips) {
     if (awaited.containsKey(part)) {
       doubtful.remove(key);
-    } else if (flips) {
+    } else {
+      wrote(key, flips);
+    }
+  }
+
+  /** The same for a write that nobody awaits. */
+  void wrote(Bytes key, boolean flips) {
+    if (flips) {
       doubtful.add(key);
     }
   }
@@ -112,8 +119,9 @@ final class ModelScan {
     return new Shard.Keys(scan.attempt(), keys, KeyRanges.START);
   }
 
+  /** A key with an expiry may be overdue, and is then left out. */
   private Optional<Bytes> shown(Bytes key, ShardContents shardContents, Context context) {
-    return doubtful.contains(key)
+    return doubtful.contains(key) || shardContents.expiring.contains(key)
         ? context.choose(List.of(Optional.<Bytes>empty(), Optional.of(key)))
         : Optional.of(key).filter(_ -> shardContents.cell(key).isPresent());
   }

@@ -32,7 +32,7 @@ final class ModelVote {
   Vote vote;
 
   /** The stances of the other parts, by slot, while the vote is held. */
-  final SortedMap<Integer, VoteKind> fellows = new TreeMap<>();
+  final SortedMap<Integer, VoteKind> peers = new TreeMap<>();
 
   /** Everyone who asked for the vote, and whether they are owed an answer. */
   final SortedMap<Ref<?>, Boolean> askers = new TreeMap<>(ByName.INSTANCE);
@@ -69,8 +69,8 @@ final class ModelVote {
     if (other == slot) {
       return false;
     }
-    fellows.put(other, voteKind);
-    return voteKind == VoteKind.NO || fellows.size() == prepare.slots().size() - 1;
+    peers.put(other, voteKind);
+    return voteKind == VoteKind.NO || peers.size() == prepare.slots().size() - 1;
   }
 
   /** A replica that has missed the decision still counts the votes. */
@@ -117,7 +117,7 @@ final class ModelVote {
   }
 
   /** A shard may ask even after a decision, since a leader that dies takes its decisions along. */
-  void offerResolution(Actions actions, boolean held, boolean appeals, SplitLineage splitLineage) {
+  void offerResolution(Actions actions, boolean held, SplitLineage splitLineage) {
     if (vote == null || vote instanceof Vote.No || prepare == null) {
       return;
     }
@@ -127,14 +127,13 @@ final class ModelVote {
     for (int other : actions.among(Integer.class, prepare.slots())) {
       if (other != slot) {
         String name = "resolve " + name() + " by slot " + other;
-        boolean needed = held && !fellows.containsKey(other);
+        boolean needed = held && !peers.containsKey(other);
         FairnessActions.willIf(
             needed, actions, name, context -> resolve(other, splitLineage, context));
         actions.mishap(
             name + " anyhow", context -> resolveAnyhow(other, false, splitLineage, context));
-        if (appeals) {
-          actions.mishap(name + " on appeal", it -> resolveAnyhow(other, true, splitLineage, it));
-        }
+
+        actions.mishap(name + " on appeal", it -> resolveAnyhow(other, true, splitLineage, it));
       }
     }
   }

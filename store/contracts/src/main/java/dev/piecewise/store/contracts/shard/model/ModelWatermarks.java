@@ -21,7 +21,7 @@ import java.util.function.Function;
  * it. A seal takes effect here when it first shows, since refusing is allowed at any time anyway.
  */
 final class ModelWatermarks {
-  /** The watermarks that a shard might name: just above a stamp, or what a fellow asked for. */
+  /** The watermarks that a shard might name: just above a stamp, or what a peer asked for. */
   private final SortedSet<Long> marks = new TreeSet<>();
 
   /** For each watermark, what each member was asked by whom, and whether it owes an answer. */

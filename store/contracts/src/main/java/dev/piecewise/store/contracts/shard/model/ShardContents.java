@@ -14,8 +14,10 @@ import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -34,6 +36,9 @@ public final class ShardContents {
   /** How many keys have a value, for each slot that has any. */
   private final NavigableMap<Integer, Long> keys = new TreeMap<>();
 
+  /** The keys that have an expiry. */
+  final NavigableSet<Bytes> expiring = new TreeSet<>();
+
   public ShardContents(SpillableMaps spillableMaps) {
     ids = spillableMaps.create();
     cells = spillableMaps.create();
@@ -50,6 +55,11 @@ public final class ShardContents {
     if (flips) {
       keys.merge(Slots.of(key), versionedValue.isPresent() ? 1L : -1L, Long::sum);
       keys.remove(Slots.of(key), 0L);
+    }
+    if (versionedValue.expiry().isPresent()) {
+      expiring.add(key);
+    } else {
+      expiring.remove(key);
     }
     cells.put(placeOf(key), versionedValue);
     return flips;

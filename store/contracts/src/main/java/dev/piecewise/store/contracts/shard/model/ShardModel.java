@@ -11,6 +11,8 @@ import dev.piecewise.machine.SharedModel;
 import dev.piecewise.machine.SpillableMap;
 import dev.piecewise.machine.SpillableMaps;
 import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.ops.Expiry;
+import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.ops.VersionedValue;
@@ -40,9 +42,9 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * One shard and all that are split off from it, as coordinators, fellow shards and placement may
- * rely on them. It knows nothing of locks or escrow: a vote may be cast whenever it commutes with
- * all the undecided ones, and refused at any time. A read goes before the votes that are untold.
+ * One shard and all that are split off from it, as coordinators, peer shards and placement may rely
+ * on them. It knows nothing of locks or escrow: a vote may be cast whenever it commutes with all
+ * the undecided ones, and refused at any time. A read goes before the votes that are untold.
  *
  * <p>The whole {@link SplitLineage} shares one set of keys, ids and votes, so a split cannot lose
  * or double any of them. It only changes who has to be asked.
@@ -55,19 +57,13 @@ public final class ShardModel implements SharedModel<Object> {
    * How far time may go.
    *
    * @param lastGeneration 0 if time stands still, so that no id is ever forgotten
-   * @param thins whether an outage may last so long that votes are deleted one by one
    */
-  public record Aging(int generationsKept, int lastGeneration, boolean thins) {
+  public record Aging(int generationsKept, int lastGeneration) {
     public static final Aging NONE = new Aging(0, 0);
-
-    public Aging(int generationsKept, int lastGeneration) {
-      this(generationsKept, lastGeneration, false);
-    }
   }
 
   private final SplitLineage splitLineage;
   private final int lastGeneration;
-  private final boolean thins;
 
   /** By attempt, and then by slot. */
   private final SpillableMap<AttemptId, SortedMap<Integer, ModelVote>> ballots;
@@ -104,7 +100,7 @@ public final class ShardModel implements SharedModel<Object> {
   public ShardModel(ShardMap map, int shard, Aging aging, SpillableMaps spillableMaps) {
     splitLineage = new SplitLineage(map, shard, VoteEvaluator.first(aging.generationsKept()));
     lastGeneration = aging.lastGeneration();
-    thins = aging.thins();
+
     ballots = spillableMaps.create();
     shardContents = new ShardContents(spillableMaps);
   }
@@ -208,14 +204,16 @@ public final class ShardModel implements SharedModel<Object> {
 
   /**
    * It has no log, so it says only whose log a position is in. {@code LogPositionMonitor} judges
-   * the rest, on real logs. The numbers of questions are a fetcher's own.
+   * the rest, on real logs. Of a stream it knows only which numbers its entries have, and leaves
+   * their order and contents to the {@link StreamMonitor}. The numbers of questions are a fetcher's
+   * own.
    */
   @Override
   public Optional<Object> abstractionOf(Object message) {
     return Optional.ofNullable(
         switch (message) {
           case Shard.Voted(var attemptId, int slot, var vote, var position) ->
-              new Shard.Voted(attemptId, slot, vote, logOf(position));
+              new Shard.Voted(attemptId, slot, withoutPage(vote), logOf(position));
           case PeerShard.VoteReport(var attemptId, int slot, var kind, var position) ->
               new PeerShard.VoteReport(attemptId, slot, kind, logOf(position));
           case Shard.Decide(var attemptId, boolean commit, var dependencies) ->
@@ -230,6 +228,16 @@ public final class ShardModel implements SharedModel<Object> {
         });
   }
 
+  /** A vote on a read of entries as the model gives it. Any other stays as it is. */
+  public static Vote withoutPage(Vote vote) {
+    return vote instanceof Vote.Yes(List<OpResult> results)
+            && results.size() == 1
+            && results.getFirst() instanceof OpResult.Entries entries
+        ? new Vote.Yes(
+            List.of(OpResult.Entries.noneOf(entries.created(), entries.first(), entries.next())))
+        : vote;
+  }
+
   private static LogDependency logOf(LogDependency position) {
     return LogDependency.startOf(position.shard());
   }
@@ -239,7 +247,7 @@ public final class ShardModel implements SharedModel<Object> {
     ModelShard modelShard = splitLineage.at(context.self());
     switch (message) {
       case Shard.Request request -> take(request, modelShard, context.self().node());
-      case PeerShard.Message fromFellow -> take(fromFellow, modelShard);
+      case PeerShard.Message fromPeer -> take(fromPeer, modelShard);
       case Resharding.Order order -> splitLineage.take(order, modelShard);
       case RecoveryPointCheck.Question question ->
           modelRecoveryPoints.take(question, modelShard.shard);
@@ -308,7 +316,7 @@ public final class ShardModel implements SharedModel<Object> {
         ballotsOn(report.attempt()).values().forEach(it -> it.collect(report));
         for (ModelVote modelVote : undecided(report.attempt())) {
           if (mayHear(modelVote, modelShard) && modelVote.hear(report.slot(), report.stance())) {
-            decide(modelVote, modelVote.fellows.values().stream().allMatch(VoteKind.YES::equals));
+            decide(modelVote, modelVote.peers.values().stream().allMatch(VoteKind.YES::equals));
           }
         }
       }
@@ -348,7 +356,7 @@ public final class ShardModel implements SharedModel<Object> {
         if (castable) {
           actions.will("vote on " + modelVote.name(), _ -> cast(modelVote));
         }
-        modelVote.offerResolution(actions, held.containsKey(modelVote.name()), thins, splitLineage);
+        modelVote.offerResolution(actions, held.containsKey(modelVote.name()), splitLineage);
         modelVote
             .askers
             .keySet()
@@ -357,14 +365,14 @@ public final class ShardModel implements SharedModel<Object> {
     }
     modelQueries.offer(actions, splitLineage, shardContents);
     modelWatermarks.offer(actions, splitLineage, this::oldestUndecidedStamp);
-    if (thins) {
-      modelWatermarks.offerToCanvass(actions, splitLineage);
-      modelDecidedRanges.offer(actions, splitLineage, modelWatermarks, held.keySet());
-    }
+
+    modelWatermarks.offerToCanvass(actions, splitLineage);
+    modelDecidedRanges.offer(actions, splitLineage, modelWatermarks, held.keySet());
     modelHints.offer(actions, splitLineage, modelWatermarks.marks());
     modelRecoveryPoints.offer(actions, splitLineage);
     splitLineage.offer(actions);
     offerAging(actions);
+    offerEnds(actions);
   }
 
   private void offerAnswers(Actions actions, ModelVote modelVote, boolean castable, Ref<?> asker) {
@@ -389,27 +397,28 @@ public final class ShardModel implements SharedModel<Object> {
           "forget, and tell " + about,
           context -> forget(modelVote, splitLineage.slots, asker, context));
     }
-    if (thins && mayThin(modelVote, asker)) {
+    if (mayCollect(modelVote, asker)) {
       var own = new SlotRange(modelVote.slot, modelVote.slot);
-      actions.mishap("thin, and tell " + about, context -> forget(modelVote, own, asker, context));
+      actions.mishap(
+          "collect, and tell " + about, context -> forget(modelVote, own, asker, context));
     }
   }
 
   /**
-   * Only a fellow can be left in doubt for good, and only while its own part is undecided. A
+   * Only a peer can be left in doubt for good, and only while its own part is undecided. A
    * coordinator names no slots, so it may be told that a vote which was never kept is forgotten.
    */
-  private boolean mayThin(ModelVote modelVote, Ref<?> asker) {
+  private boolean mayCollect(ModelVote modelVote, Ref<?> asker) {
     if (held.containsKey(modelVote.name())) {
       return false;
     }
     if (asker.face().equals(PeerShard.SHARD)) {
       return modelVote.appealed != null && othersAreClear(modelVote, modelVote.appealed);
     }
-    return !isKeptForFellows(modelVote) || othersAreClear(modelVote, modelVote.prepare.slots());
+    return !isKeptForPeers(modelVote) || othersAreClear(modelVote, modelVote.prepare.slots());
   }
 
-  private static boolean isKeptForFellows(ModelVote modelVote) {
+  private static boolean isKeptForPeers(ModelVote modelVote) {
     return modelVote.vote != null
         && !(modelVote.vote instanceof Vote.No)
         && modelVote.prepare != null;
@@ -447,8 +456,30 @@ public final class ShardModel implements SharedModel<Object> {
     }
   }
 
+  /**
+   * A key ends by a transaction of the shard's own, when that commutes with the undecided ones.
+   * Clocks may show any time, so this may happen at any time. Checks with set clocks say when.
+   */
+  private void offerEnds(Actions actions) {
+    for (Bytes key : actions.among(Bytes.class, shardContents.expiring)) {
+      var end = new Subtransaction(Optional.empty(), Expiry.endOf(key, shardContents::cell));
+      HeldVote vote = judged(end, true);
+      if (Expiry.awaitedBy(key, shardContents::cell).isEmpty()
+          && VoteCommutativity.mayJoin(vote, heldByKey::at, shardContents)) {
+        actions.may("end " + key, _ -> end(vote));
+      }
+    }
+  }
+
+  private void end(HeldVote vote) {
+    shardContents.commit(
+        vote, (key, flips) -> modelQueries.surveys().forEach(it -> it.wrote(key, flips)));
+    modelQueries.lookAfter(vote.part(), this::certainVote);
+  }
+
   /** The vote on a part, unless it depends on how the undecided attempts end, or upsets them. */
   private Optional<Vote> commutingVote(Subtransaction subtransaction, boolean writes) {
+
     KeyIndex<SubtransactionId, HeldVote> others =
         writes || subtransaction.claim().isPresent() ? heldByKey : toldByKey;
     return Optional.of(judged(subtransaction, writes))
@@ -497,7 +528,7 @@ public final class ShardModel implements SharedModel<Object> {
     HeldVote vote = held.remove(name);
     heldByKey.remove(vote.part(), name);
     toldByKey.remove(vote.part(), name);
-    modelVote.fellows.clear();
+    modelVote.peers.clear();
     Collection<ModelScan> surveys = modelQueries.surveys();
     if (commit) {
       shardContents.commit(vote, (key, flips) -> surveys.forEach(it -> it.wrote(name, key, flips)));
@@ -547,9 +578,12 @@ public final class ShardModel implements SharedModel<Object> {
   private void tell(ModelVote modelVote, Ref<?> asker, ModelContext context) {
     modelVote.tell(asker, splitLineage, context);
     disclose(modelVote.name());
-    if (asker.face().equals(Shard.CLIENT) && isSealed(modelVote.attemptId, modelVote.slot)) {
-      modelHints.owe(
-          asker.as(Shard.CLIENT), new Shard.Sealed(modelWatermarks.sealedBelow(modelVote.slot)));
+    // A seal on any of the part's slots refuses it, so its client has to hear of that one too.
+    IntStream slots =
+        modelVote.prepare == null ? IntStream.of(modelVote.slot) : modelVote.prepare.part().slots();
+    long sealedBelow = slots.mapToLong(modelWatermarks::sealedBelow).max().orElseThrow();
+    if (asker.face().equals(Shard.CLIENT) && modelVote.attemptId.stamp() < sealedBelow) {
+      modelHints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(sealedBelow));
     }
   }
 

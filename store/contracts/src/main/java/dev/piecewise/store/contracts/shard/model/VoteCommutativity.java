@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -55,9 +56,14 @@ record VoteCommutativity(ShardContents contents, Bytes key, List<HeldVote> votes
       return true;
     }
     long generation = writers.getFirst().judge().generation();
-    if (votes.stream().allMatch(this::onlyAdds)
-        && writers.stream().allMatch(it -> it.judge().generation() == generation)) {
+    boolean inOneGeneration =
+        writers.stream().allMatch(it -> it.judge().generation() == generation);
+    if (inOneGeneration && allAre(op -> op instanceof Op.Add || op instanceof Op.IfNumber)) {
       return holdsAtTheExtremes(writers);
+    }
+    // Each only raises the count, and is true of every stream.
+    if (inOneGeneration && allAre(Op.AddEntry.class::isInstance)) {
+      return true;
     }
     // One writer alone nearly always settles it, so the subsets of many are hardly ever tried.
     List<Integer> places = placesOfWriters();
@@ -144,8 +150,11 @@ record VoteCommutativity(ShardContents contents, Bytes key, List<HeldVote> votes
         .getOrDefault(key, versionedValue);
   }
 
-  private boolean onlyAdds(HeldVote vote) {
-    return vote.part().ops().stream().allMatch(op -> op instanceof Op.Add || !op.key().equals(key));
+  /** Of the votes' operations on the key. */
+  private boolean allAre(Predicate<Op> kind) {
+    return votes.stream()
+        .flatMap(vote -> vote.part().ops().stream())
+        .allMatch(op -> kind.test(op) || !op.key().equals(key));
   }
 
   private long deltaOf(HeldVote writer) {

@@ -87,6 +87,10 @@ public final class SerialStore {
     return outcomes.containsKey(id) ? outcomes.get(id).answer() : new CommandResult.Unknown();
   }
 
+  List<Bytes> expiringKeys() {
+    return cells.keySet().stream().filter(key -> cell(key).expiry().isPresent()).toList();
+  }
+
   /** The only ones that may be forgotten. */
   List<Bytes> datedIds() {
     return outcomes.keySet().stream().filter(TransactionIds::isDated).toList();

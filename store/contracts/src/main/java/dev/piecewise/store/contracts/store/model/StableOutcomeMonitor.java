@@ -18,7 +18,7 @@ import java.util.Optional;
  * Where the retention time can end, a dated id may be answered {@code Expired} or {@code Unknown}
  * instead.
  */
-final class StableOutcomeMonitor implements Monitor {
+public final class StableOutcomeMonitor implements Monitor {
   private record Caller(Ref<?> client, long tag) {}
 
   /** A request, and whether its id's outcome had been told before it came. */
@@ -28,7 +28,7 @@ final class StableOutcomeMonitor implements Monitor {
   private final Map<Caller, Asked> open = new HashMap<>();
   private final Map<Bytes, CommandResult> outcomes = new HashMap<>();
 
-  StableOutcomeMonitor(boolean forgets) {
+  public StableOutcomeMonitor(boolean forgets) {
     this.forgets = forgets;
   }
 

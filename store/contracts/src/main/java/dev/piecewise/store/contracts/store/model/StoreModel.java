@@ -8,10 +8,12 @@ import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
+import dev.piecewise.store.contracts.ops.Expiry;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.ops.OpFailure;
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.ops.Streams;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.KeyRanges;
 import dev.piecewise.store.contracts.store.Command;
@@ -109,6 +111,12 @@ public final class StoreModel implements SharedModel<Store.Request> {
             abandon(advance(stage, context));
           });
     }
+    // Clocks may show any time, so this may happen at any time.
+    for (Bytes key : store.expiringKeys()) {
+      if (Expiry.awaitedBy(key, store::cell).isEmpty()) {
+        actions.may("end " + key, _ -> store.run(Expiry.endOf(key, store::cell)));
+      }
+    }
     if (forgets) {
       store.datedIds().forEach(id -> actions.mishap("forget " + id, _ -> store.forget(id)));
     }
@@ -172,7 +180,9 @@ public final class StoreModel implements SharedModel<Store.Request> {
     CommandResult commandResult = store.runWithReceipt(transaction.ops());
     return commandResult instanceof CommandResult.Declined declined
         ? new Recording(
-            transaction, new CommandResult.Declined(declined.index(), OpFailure.CONDITION))
+            transaction,
+            new CommandResult.Declined(
+                Streams.numberOf(transaction.ops(), declined.index()), OpFailure.CONDITION))
         : new Done(store.record(transaction, commandResult));
   }
 
@@ -184,7 +194,7 @@ public final class StoreModel implements SharedModel<Store.Request> {
     Bytes key = context.choose(sweep.ahead());
     boolean flush = sweep.command() instanceof Command.Flush;
     if (flush) {
-      store.run(List.of(new Op.Delete(key)));
+      store.run(List.of(new Op.Erase(key)));
     }
     boolean present = store.cell(key).isPresent();
     Stream<Bytes> found =

@@ -31,9 +31,9 @@ public final class AnyTableClient implements SharedModel<Table.Reply> {
     }
   }
 
-  /** What the client on one node has asked in its reign. */
+  /** What the client on one node has asked in its leadership. */
   private static final class Tenure {
-    final long reign;
+    final long leadership;
     long writes;
     long confirms;
     long written;
@@ -41,8 +41,8 @@ public final class AnyTableClient implements SharedModel<Table.Reply> {
     int openQueries;
     boolean changingMembers;
 
-    Tenure(long reign) {
-      this.reign = reign;
+    Tenure(long leadership) {
+      this.leadership = leadership;
     }
 
     boolean isAnswered() {
@@ -79,7 +79,8 @@ public final class AnyTableClient implements SharedModel<Table.Reply> {
   public void receive(Table.Reply reply, Context context) {
     int node = context.self().node();
     switch (reply) {
-      case Table.BecameLeader becameLeader -> tenures.put(node, new Tenure(becameLeader.reign()));
+      case Table.BecameLeader becameLeader ->
+          tenures.put(node, new Tenure(becameLeader.leadership()));
       case Table.BecameFollower _, Table.Closing _ -> tenures.remove(node);
       case Table.Written written -> tenures.get(node).written = written.number();
       case Table.LeadershipConfirmed leadershipConfirmed ->
@@ -128,28 +129,28 @@ public final class AnyTableClient implements SharedModel<Table.Reply> {
           List.of(
               new Disk.DeleteRange(Bytes.EMPTY, Table.END), new Disk.Put(keys.getLast(), value)));
     }
-    return new Table.Write(tenure.reign, ++tenure.writes, step.choose(options));
+    return new Table.Write(tenure.leadership, ++tenure.writes, step.choose(options));
   }
 
   private Table.Request query(Tenure tenure, ModelContext step) {
     queries++;
     long id = ++tenure.openQueries;
     if (demand.varied() && step.chooseBoolean()) {
-      return new Table.Scan(tenure.reign, id, step.choose(demand.keys()), Table.END, 2);
+      return new Table.Scan(tenure.leadership, id, step.choose(demand.keys()), Table.END, 2);
     }
-    return new Table.Read(tenure.reign, id, demand.keys());
+    return new Table.Read(tenure.leadership, id, demand.keys());
   }
 
   private Table.Request confirm(Tenure tenure) {
     confirms++;
-    return new Table.ConfirmLeadership(tenure.reign, ++tenure.confirms);
+    return new Table.ConfirmLeadership(tenure.leadership, ++tenure.confirms);
   }
 
   private Table.Request change(Tenure tenure, ModelContext step) {
     memberChanges++;
     tenure.changingMembers = true;
     return new Table.ChangeMembers(
-        tenure.reign, step.chooseBoolean() ? nodes : nodes.reversed(), 1);
+        tenure.leadership, step.chooseBoolean() ? nodes : nodes.reversed(), 1);
   }
 
   private void send(int node, Table.Request request, ModelContext step) {

@@ -11,10 +11,12 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** One reign in the {@link TableModel}: the table as its client sees it, and the answers owed. */
+/**
+ * One leadership in the {@link TableModel}: the table as its client sees it, and the answers owed.
+ */
 final class ModelLeadership {
   enum Standing {
-    /** No later reign has begun, so whatever it asks can succeed. */
+    /** No later leadership has begun, so whatever it asks can succeed. */
     NEWEST,
     /** It still answers queries, and what had succeeded before it fell. */
     DEPOSED,
@@ -66,13 +68,13 @@ final class ModelLeadership {
     }
   }
 
-  /** Gives way to a later reign, with only the first {@code landed} open writes committed. */
+  /** Gives way to a later leadership, with only the first {@code landed} open writes committed. */
   void depose(int landed) {
     standing = Standing.DEPOSED;
     writes.subList(landed, writes.size()).clear();
   }
 
-  /** Offers the answers that are owed. A deposed reign may end without giving them. */
+  /** Offers the answers that are owed. A deposed leadership may end without giving them. */
   void offer(String who, Actions actions, BiConsumer<ModelContext, Table.Reply> reply) {
     BiConsumer<String, Consumer<ModelContext>> answers = isNewest() ? actions::will : actions::may;
     if (!writes.isEmpty()) {
@@ -93,22 +95,23 @@ final class ModelLeadership {
   private Table.Reply acknowledge() {
     Table.Write write = writes.removeFirst();
     acknowledged = acknowledged.after(write.changes());
-    return new Table.Written(write.reign(), write.number());
+    return new Table.Written(write.leadership(), write.number());
   }
 
   private Table.Reply answer() {
     Table.Query query = queries.removeFirst();
-    return new Table.Rows(query.reign(), query.id(), acknowledged.answer(query));
+    return new Table.Rows(query.leadership(), query.id(), acknowledged.answer(query));
   }
 
   private Table.Reply confirm(int index) {
     Table.ConfirmLeadership confirmLeadership = confirms.get(index);
     confirms.subList(0, index + 1).clear();
-    return new Table.LeadershipConfirmed(confirmLeadership.reign(), confirmLeadership.number());
+    return new Table.LeadershipConfirmed(
+        confirmLeadership.leadership(), confirmLeadership.number());
   }
 
   private Table.Reply changeMembers() {
-    var changed = new Table.MembersChanged(change.reign(), change.members(), change.epoch());
+    var changed = new Table.MembersChanged(change.leadership(), change.members(), change.epoch());
     change = null;
     return changed;
   }

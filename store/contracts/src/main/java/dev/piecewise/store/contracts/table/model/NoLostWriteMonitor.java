@@ -12,11 +12,11 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * The latest reign reads, under each key, what the last acknowledged write put there, or else a
- * write that was asked later. It watches one table.
+ * The latest leadership reads, under each key, what the last acknowledged write put there, or else
+ * a write that was asked later. It watches one table.
  */
 public final class NoLostWriteMonitor implements Monitor {
-  private record WriteId(int node, long reign, long number) {}
+  private record WriteId(int node, long leadership, long number) {}
 
   /** A value, or null for none, with the write whose acknowledgement may still come, or null. */
   private record Version(Object value, WriteId writer) {}
@@ -27,7 +27,7 @@ public final class NoLostWriteMonitor implements Monitor {
   private final TreeMap<Bytes, List<Version>> versions = new TreeMap<>();
 
   private int latestNode = Table.NO_LEADER;
-  private long latestReign;
+  private long latestLeadership;
   private final List<Table.Query> latestQueries = new ArrayList<>();
 
   public NoLostWriteMonitor(TableContents initial) {
@@ -40,27 +40,29 @@ public final class NoLostWriteMonitor implements Monitor {
   public void observe(Event event) {
     switch (event) {
       case Event.Delivered(var to, Table.Write write) -> asked(to.node(), write);
-      case Event.Delivered(var to, Table.Query query) when isLatest(to.node(), query.reign()) ->
+      case Event.Delivered(var to, Table.Query query)
+          when isLatest(to.node(), query.leadership()) ->
           latestQueries.add(query);
       case Event.Sent(var to, Table.BecameLeader becameLeader, var _) ->
-          began(to.node(), becameLeader.reign());
+          began(to.node(), becameLeader.leadership());
       case Event.Sent(var to, Table.Written written, var _) ->
-          acknowledged(new WriteId(to.node(), written.reign(), written.number()));
-      case Event.Sent(var to, Table.Rows rows, var _) when isLatest(to.node(), rows.reign()) ->
+          acknowledged(new WriteId(to.node(), written.leadership(), written.number()));
+      case Event.Sent(var to, Table.Rows rows, var _) when isLatest(to.node(), rows.leadership()) ->
           answered(latestQueries.removeFirst(), rows.rows());
       default -> {}
     }
   }
 
-  private boolean isLatest(int node, long reign) {
-    return node == latestNode && reign == latestReign;
+  private boolean isLatest(int node, long leadership) {
+    return node == latestNode && leadership == latestLeadership;
   }
 
-  private void began(int node, long reign) {
+  private void began(int node, long leadership) {
     latestNode = node;
-    latestReign = reign;
+    latestLeadership = leadership;
     latestQueries.clear();
-    // Reigns are numbered afresh after a crash, so an old write must not answer to a new one's id.
+    // Leaderships are numbered afresh after a crash, so an old write must not answer to a new one's
+    // id.
     for (List<Version> possible : versions.values()) {
       possible.replaceAll(
           each ->
@@ -71,7 +73,7 @@ public final class NoLostWriteMonitor implements Monitor {
   }
 
   private void asked(int node, Table.Write write) {
-    var id = new WriteId(node, write.reign(), write.number());
+    var id = new WriteId(node, write.leadership(), write.number());
     for (Disk.Change change : write.changes()) {
       switch (change) {
         case Disk.Put(var key, var value) -> versionsOf(key).add(new Version(value, id));
@@ -98,7 +100,7 @@ public final class NoLostWriteMonitor implements Monitor {
       Require.that(
           versions.getOrDefault(key, List.of(ABSENT)).stream()
               .anyMatch(version -> Objects.equals(version.value(), found.get(key))),
-          "the latest reign reads nothing older than the last acknowledged write");
+          "the latest leadership reads nothing older than the last acknowledged write");
     }
   }
 

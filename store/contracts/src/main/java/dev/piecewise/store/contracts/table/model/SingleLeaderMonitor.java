@@ -8,13 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Once a reign has had any answer, no earlier reign gets a new write or confirmation acknowledged.
- * It watches one table.
+ * Once a leadership has had any answer, no earlier leadership gets a new write or confirmation
+ * acknowledged. It watches one table.
  */
 public final class SingleLeaderMonitor implements Monitor {
   private static final class Claim {
     final int node;
-    final long reign;
+    final long leadership;
     boolean superseded;
 
     /** The last write and confirmation that were asked before it was superseded. */
@@ -22,13 +22,13 @@ public final class SingleLeaderMonitor implements Monitor {
 
     long timelyConfirm;
 
-    Claim(int node, long reign) {
+    Claim(int node, long leadership) {
       this.node = node;
-      this.reign = reign;
+      this.leadership = leadership;
     }
   }
 
-  /** The reigns that have not ended, oldest first. */
+  /** The leaderships that have not ended, oldest first. */
   private final List<Claim> claims = new ArrayList<>();
 
   @Override
@@ -42,7 +42,7 @@ public final class SingleLeaderMonitor implements Monitor {
   }
 
   private static void asked(Claim claim, Table.Request request) {
-    if (claim != null && claim.reign == request.reign() && !claim.superseded) {
+    if (claim != null && claim.leadership == request.leadership() && !claim.superseded) {
       switch (request) {
         case Table.Write write -> claim.timelyWrite = write.number();
         case Table.ConfirmLeadership confirmLeadership ->
@@ -56,27 +56,29 @@ public final class SingleLeaderMonitor implements Monitor {
     Claim claim = claimOf(node);
     switch (reply) {
       case Table.BecameLeader becameLeader -> {
-        Require.that(claim == null, "a reign ends before the replica's next begins");
-        claims.add(new Claim(node, becameLeader.reign()));
+        Require.that(claim == null, "a leadership ends before the replica's next begins");
+        claims.add(new Claim(node, becameLeader.leadership()));
       }
       case Table.BecameFollower _ -> claims.remove(claim);
       case Table.Written written -> {
-        answered(claim, written.reign());
-        Require.that(written.number() <= claim.timelyWrite, "a superseded reign cannot write");
+        answered(claim, written.leadership());
+        Require.that(written.number() <= claim.timelyWrite, "a superseded leadership cannot write");
       }
       case Table.LeadershipConfirmed leadershipConfirmed -> {
-        answered(claim, leadershipConfirmed.reign());
+        answered(claim, leadershipConfirmed.leadership());
         Require.that(
             leadershipConfirmed.number() <= claim.timelyConfirm,
-            "a superseded reign is not confirmed");
+            "a superseded leadership is not confirmed");
       }
-      case Table.Rows rows -> answered(claim, rows.reign());
+      case Table.Rows rows -> answered(claim, rows.leadership());
       case Table.MembersChanged _, Table.Torn _, Table.Closing _ -> {}
     }
   }
 
-  private void answered(Claim claim, long reign) {
-    Require.that(claim != null && claim.reign == reign, "answers come only during their reign");
+  private void answered(Claim claim, long leadership) {
+    Require.that(
+        claim != null && claim.leadership == leadership,
+        "answers come only during their leadership");
     claims.subList(0, claims.indexOf(claim)).forEach(earlier -> earlier.superseded = true);
   }
 

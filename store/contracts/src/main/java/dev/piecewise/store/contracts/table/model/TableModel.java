@@ -23,17 +23,19 @@ import java.util.TreeMap;
  *
  * <p>It holds no log and no followers, since a client sees a lagging replica only when that leads.
  * Whether a write committed is decided when it first shows: at its acknowledgement, or when the
- * next reign begins.
+ * next leadership begins.
  */
 public final class TableModel implements SharedModel<Table.Request> {
   private final String name;
   private final List<Integer> nodes;
 
-  /** For each node that is not gone for good, how many reigns it has begun since it started. */
-  private final TreeMap<Integer, Long> reignsBegun = new TreeMap<>();
+  /**
+   * For each node that is not gone for good, how many leaderships it has begun since it started.
+   */
+  private final TreeMap<Integer, Long> leadershipsBegun = new TreeMap<>();
 
-  /** The reigns whose clients have not been told of their end, by node. */
-  private final TreeMap<Integer, ModelLeadership> reigns = new TreeMap<>();
+  /** The leaderships whose clients have not been told of their end, by node. */
+  private final TreeMap<Integer, ModelLeadership> leaderships = new TreeMap<>();
 
   /** While nobody leads, the table that the last leader knew of; otherwise null. */
   private TableContents leftContents;
@@ -41,7 +43,9 @@ public final class TableModel implements SharedModel<Table.Request> {
   /** While nobody leads, the last leader's open writes. Any prefix of them may have committed. */
   private final List<Table.Write> leftWrites = new ArrayList<>();
 
-  /** Whether there has been a reign or a crash. Until then the first node is the one to lead. */
+  /**
+   * Whether there has been a leadership or a crash. Until then the first node is the one to lead.
+   */
   private boolean begun;
 
   /** Names the latest recovery point. A damaged disk or a rollback leads to a new one. */
@@ -51,7 +55,7 @@ public final class TableModel implements SharedModel<Table.Request> {
     this.name = name;
     this.nodes = List.copyOf(nodes);
     this.leftContents = initial;
-    nodes.forEach(node -> reignsBegun.put(node, 0L));
+    nodes.forEach(node -> leadershipsBegun.put(node, 0L));
   }
 
   /** The name that this table's replicas and clients share. */
@@ -77,22 +81,22 @@ public final class TableModel implements SharedModel<Table.Request> {
     return List.copyOf(newest == null ? leftWrites : newest.unacknowledged());
   }
 
-  /** The members that the newest reign has asked for, and not yet been given. */
+  /** The members that the newest leadership has asked for, and not yet been given. */
   public Optional<List<Integer>> wantedMembers() {
     return Optional.ofNullable(newest()).flatMap(ModelLeadership::wantedMembers);
   }
 
   /** How many clients have been told that they lead, and not yet that they have stopped. */
   public int claimants() {
-    return reigns.size();
+    return leaderships.size();
   }
 
   /**
-   * What a forced recovery does, and no table does by itself: ends every reign, and loses all the
-   * writes since these contents.
+   * What a forced recovery does, and no table does by itself: ends every leadership, and loses all
+   * the writes since these contents.
    */
   public void rollBack(TableContents earlier, ModelContext step) {
-    List.copyOf(reigns.keySet()).forEach(node -> follow(node, Table.NO_LEADER, step));
+    List.copyOf(leaderships.keySet()).forEach(node -> follow(node, Table.NO_LEADER, step));
     leftContents = earlier;
     restarts++;
     leftWrites.clear();
@@ -101,10 +105,11 @@ public final class TableModel implements SharedModel<Table.Request> {
   @Override
   public void receive(Table.Request request, Context context) {
     int node = context.self().node();
-    long latest = reignsBegun.get(node);
-    Require.ofSender(request.reign() <= latest, "a request names a reign that was announced");
-    if (request.reign() == latest && reigns.containsKey(node)) {
-      reigns.get(node).take(request);
+    long latest = leadershipsBegun.get(node);
+    Require.ofSender(
+        request.leadership() <= latest, "a request names a leadership that was announced");
+    if (request.leadership() == latest && leaderships.containsKey(node)) {
+      leaderships.get(node).take(request);
     }
   }
 
@@ -112,11 +117,11 @@ public final class TableModel implements SharedModel<Table.Request> {
   public void crashed(int node, Crash crash) {
     begun = true;
     restarts += crash.damagesDisk() ? 1 : 0;
-    endReign(node);
+    endLeadership(node);
     if (crash == Crash.FOR_GOOD) {
-      reignsBegun.remove(node);
+      leadershipsBegun.remove(node);
     } else {
-      reignsBegun.put(node, 0L);
+      leadershipsBegun.put(node, 0L);
     }
   }
 
@@ -126,18 +131,20 @@ public final class TableModel implements SharedModel<Table.Request> {
   @Override
   public Optional<Object> abstractionOf(Object message) {
     return Optional.of(
-        message instanceof Table.BecameLeader(long reign, LeadershipStart(var position, _, _, _))
+        message
+                instanceof
+                Table.BecameLeader(long leadership, LeadershipStart(var position, _, _, _))
             ? new Table.BecameLeader(
-                reign, new LeadershipStart(LogDependency.startOf(position.shard())))
+                leadership, new LeadershipStart(LogDependency.startOf(position.shard())))
             : message);
   }
 
   @Override
   public void offer(Actions actions) {
-    for (int node : reignsBegun.keySet()) {
+    for (int node : leadershipsBegun.keySet()) {
       String who = "node " + node;
-      ModelLeadership reign = reigns.get(node);
-      if (reign == null) {
+      ModelLeadership leadership = leaderships.get(node);
+      if (leadership == null) {
         if (newest() == null && (begun || node == nodes.getFirst())) {
           actions.will(who + " leads", step -> lead(node, step));
         } else {
@@ -145,8 +152,8 @@ public final class TableModel implements SharedModel<Table.Request> {
         }
         actions.mishap(who + " makes a false start", step -> startFalsely(node, step));
       } else {
-        reign.offer(who, actions, (step, reply) -> send(node, reply, step));
-        if (!reign.isNewest()) {
+        leadership.offer(who, actions, (step, reply) -> send(node, reply, step));
+        if (!leadership.isNewest()) {
           actions.will(who + " learns it is deposed", step -> follow(node, Table.NO_LEADER, step));
         }
       }
@@ -175,19 +182,19 @@ public final class TableModel implements SharedModel<Table.Request> {
     begin(node, new ModelLeadership(Standing.FALSE_START, TableContents.EMPTY), step);
   }
 
-  private void begin(int node, ModelLeadership reign, ModelContext step) {
-    reigns.put(node, reign);
+  private void begin(int node, ModelLeadership leadership, ModelContext step) {
+    leaderships.put(node, leadership);
     var start = new LeadershipStart(new LogDependency(ReplicaGroup.idOf(name), 0, restarts, 0, 0));
-    send(node, new Table.BecameLeader(reignsBegun.merge(node, 1L, Long::sum), start), step);
+    send(node, new Table.BecameLeader(leadershipsBegun.merge(node, 1L, Long::sum), start), step);
   }
 
   private void follow(int node, int hint, ModelContext step) {
-    endReign(node);
+    endLeadership(node);
     send(node, new Table.BecameFollower(hint), step);
   }
 
-  private void endReign(int node) {
-    ModelLeadership ended = reigns.remove(node);
+  private void endLeadership(int node) {
+    ModelLeadership ended = leaderships.remove(node);
     if (ended != null && ended.isNewest()) {
       leftContents = ended.acknowledged();
       leftWrites.addAll(ended.unacknowledged());
@@ -200,7 +207,7 @@ public final class TableModel implements SharedModel<Table.Request> {
   }
 
   private ModelLeadership newest() {
-    return reigns.values().stream().filter(ModelLeadership::isNewest).findFirst().orElse(null);
+    return leaderships.values().stream().filter(ModelLeadership::isNewest).findFirst().orElse(null);
   }
 
   private void send(int node, Table.Reply reply, ModelContext step) {

@@ -25,7 +25,7 @@ public final class TablePieces {
   /** One table, real or model, held to its promises. */
   public static Piece promising(Piece table, TableContents initial) {
     return table
-        .watchedBy("one reign at a time", SingleLeaderMonitor::new)
+        .watchedBy("one leadership at a time", SingleLeaderMonitor::new)
         .watchedBy("no lost writes", () -> new NoLostWriteMonitor(initial));
   }
 

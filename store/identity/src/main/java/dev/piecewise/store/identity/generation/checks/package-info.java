@@ -1,0 +1,2 @@
+/** Checks of the rules for generations. */
+package dev.piecewise.store.identity.generation.checks;

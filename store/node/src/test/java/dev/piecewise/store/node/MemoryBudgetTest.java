@@ -1,0 +1,14 @@
+package dev.piecewise.store.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+  /** {@code PacingTest} shows that a replica saves before it exceeds its share of this. */
+  @Test
+  void aStartHasAtMost512MiBToReplayHoweverLargeTheHeap() {
+    assertThat(new MemoryBudget(64L << 30).unsaved)
+        .hasFieldOrPropertyWithValue("limitBytes", 512L << 20);
+  }
+}

@@ -1,2 +1,0 @@
-/** Who a client is, and what it may do: Redis's users. See docs/security.md. */
-package dev.piecewise.store.server.acl;

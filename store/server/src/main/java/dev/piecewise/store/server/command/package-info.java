@@ -1,6 +1,0 @@
-/**
- * The Redis commands: how each is spelled, which operations of the store it stands for, and how
- * their results become its reply. {@link dev.piecewise.store.server.command.CommandTable} lists
- * them all.
- */
-package dev.piecewise.store.server.command;

@@ -1,2 +1,0 @@
-/** What a connection promises its client, and a client that tries it. */
-package dev.piecewise.store.server.connection.model;

@@ -1,2 +1,0 @@
-/** Merges the shards' change logs into one serial order of whole transactions. */
-package dev.piecewise.store.server.feed;

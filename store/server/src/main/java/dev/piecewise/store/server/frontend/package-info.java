@@ -1,5 +1,0 @@
-/**
- * The port that clients connect to: sockets, sessions, back-pressure and the memory that clients
- * may hold. Start with {@link dev.piecewise.store.server.frontend.RespServer}.
- */
-package dev.piecewise.store.server.frontend;

@@ -1,8 +1,0 @@
-package dev.piecewise.store.server.node;
-
-/** Restarts a node whose machines run on a history that a recovery has given up. */
-final class HistoryAbandoned extends RuntimeException {
-  HistoryAbandoned(String sentence) {
-    super(sentence);
-  }
-}
