@@ -26,6 +26,7 @@ import dev.piecewise.store.contracts.shard.model.AnyCoordinator.Habits;
 import dev.piecewise.store.contracts.shard.model.AnyDirectory;
 import dev.piecewise.store.contracts.shard.model.ShardWorkItem;
 import dev.piecewise.store.contracts.table.model.TableModel;
+import dev.piecewise.store.participant.ClockPoll;
 import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
 import java.util.HashSet;
@@ -167,6 +168,16 @@ final class HoldChecks {
         unseen("participant.holds.one-slow-clock", ShardScenario.of(ROOMY, 3, 1))
             .clockReadingsOn(0, 0)
             .search(Search.deep(STORMY.timers(0), 200, 400)),
+        ShardScenario.of(ROOMY, 3)
+            .allReal(
+                "participant.holds.late-readings",
+                List.of(AUTHORIZE, LOOK, LOOK, capture(1), LOOK, capture(2)),
+                IN_TURN,
+                shards -> shards.watchedBy("late request", LateRequests::new))
+            .clockReadings(DUE)
+            .clockReadingsOn(0, DUE + 1)
+            .reachesMark("asked the clocks about a key")
+            .search(Search.deep(Bounds.standard().duplicates(8).timers(4), 1_000, 200)),
         splitting()
             .refinementBesideReal("participant.split.holds", PAYMENT, IN_TURN)
             .clockReadings(DUE, DUE + 1)
@@ -198,6 +209,29 @@ final class HoldChecks {
                     && !(results.getFirst() instanceof OpResult.Value(var held)
                         && held.isPresent()),
                 "nobody sees an overdue key");
+        default -> {}
+      }
+    }
+  }
+
+  /**
+   * The clock of node 0 is past the hold's time. So it lets a capture through only on the word of
+   * another clock, which was read after the capture came.
+   */
+  private static final class LateRequests implements Monitor {
+    private final Set<AttemptId> cameEarly = new HashSet<>();
+    private final Set<AttemptId> mayBeLate = new HashSet<>();
+
+    @Override
+    public void observe(Event event) {
+      switch (event) {
+        case Event.Delivered(var to, Shard.Prepare prepare)
+            when prepare.part().ops().equals(List.of(debit(HOLD))) ->
+            (to.node() == 0 ? mayBeLate : cameEarly).add(prepare.attempt());
+        case Event.Sent(_, ClockPoll.Reading _, _) -> cameEarly.addAll(mayBeLate);
+        case Event.Sent(_, Shard.Voted(var attempt, int slot, Vote.Yes _, _), _)
+            when slot == Slots.of(HOLD) && mayBeLate.contains(attempt) ->
+            Require.that(cameEarly.contains(attempt), "no capture goes by an earlier reading");
         default -> {}
       }
     }
@@ -249,6 +283,10 @@ final class HoldChecks {
   private static ShardWorkItem raise(long age) {
     return new ShardWorkItem.Transact(
         0, age, List.of(Subtransaction.of(new Op.Add(HOLD, 1)), Subtransaction.of(debit(THERE))));
+  }
+
+  private static ShardWorkItem capture(long age) {
+    return new ShardWorkItem.Transact(0, age, List.of(Subtransaction.of(debit(HOLD))));
   }
 
   private static ShardWorkItem pay(long age, Bytes from) {
