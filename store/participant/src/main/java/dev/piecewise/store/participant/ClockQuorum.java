@@ -11,28 +11,36 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Tells a leader whether a deadline has passed by the wall clocks of a majority of the shard's
  * replicas. A deadline that has expired stays expired, so one wrong clock must not decide that, not
  * even the leader's own. The clocks are polled only on demand, so an idle shard sends nothing.
+ *
+ * <p>A reading of any age shows that a time has passed. That it has not is shown only by one of the
+ * present round, since an answer to an earlier poll may have been read before the question came.
  */
 final class ClockQuorum {
   private final SlotOwnership slotOwnership;
   private final int mostWaiting;
 
   /** By node, the answers that have come since the last poll. */
-  private final Map<Integer, Long> readings = new TreeMap<>();
+  private final Map<Integer, ClockPoll.Reading> readings = new TreeMap<>();
 
   /** The requests on whose deadlines no majority of the readings agrees yet. */
   private final SequencedMap<AttemptId, Shard.Expire> waiting = new LinkedHashMap<>();
 
   private List<Integer> polled = List.of();
 
+  /** The tag of the polls. It differs from those of the node's earlier leaderships. */
+  private long round;
+
   /** The time that a majority of the clocks had reached, when a majority last answered. */
   private long reachedMillis = Long.MIN_VALUE;
 
-  ClockQuorum(SlotOwnership slotOwnership, int mostWaiting) {
+  ClockQuorum(long leadership, SlotOwnership slotOwnership, int mostWaiting) {
+    round = leadership << Integer.SIZE;
     this.slotOwnership = slotOwnership;
     this.mostWaiting = mostWaiting;
   }
@@ -40,6 +48,10 @@ final class ClockQuorum {
   /** Whether a majority has answered since the last poll. */
   boolean hasMajority() {
     return readings.size() >= majority();
+  }
+
+  boolean hasMajorityOfRound() {
+    return readingsOfRound().count() >= majority();
   }
 
   boolean hasAll() {
@@ -54,6 +66,11 @@ final class ClockQuorum {
     return untilMillis < reachedMillis;
   }
 
+  /** The readings of this round will all be taken from now on. */
+  void beginRound() {
+    round++;
+  }
+
   /**
    * Drops the earlier readings, so that clocks which were wrong at different times never add up.
    */
@@ -63,11 +80,11 @@ final class ClockQuorum {
     readings.clear();
     for (int node : polled) {
       if (node == context.self().node()) {
-        heard(new ClockPoll.Reading(node, context.clockMillis(), 0));
+        heard(new ClockPoll.Reading(node, context.clockMillis(), round));
       } else {
         context.send(
             ClockPoll.at(node, shard.shard()),
-            new ClockPoll.Request(context.self(ClockPoll.REPLICA), 0));
+            new ClockPoll.Request(context.self(ClockPoll.REPLICA), round));
       }
     }
   }
@@ -76,10 +93,10 @@ final class ClockQuorum {
     if (!polled.contains(reading.node())) {
       return;
     }
-    readings.put(reading.node(), reading.millis());
+    readings.put(reading.node(), reading);
     if (hasMajority()) {
       reachedMillis =
-          readings.values().stream().sorted(Comparator.reverseOrder()).toList().get(majority() - 1);
+          readings.values().stream().map(ClockPoll.Reading::millis).sorted(Comparator.reverseOrder()).toList().get(majority() - 1);
     }
   }
 
@@ -111,8 +128,12 @@ final class ClockQuorum {
 
   /** Whether the clocks that have yet to answer could make a majority past this deadline. */
   boolean mayHavePassed(long untilMillis) {
-    long before = readings.values().stream().filter(millis -> millis <= untilMillis).count();
+    long before = readingsOfRound().filter(it -> it.millis() <= untilMillis).count();
     return polled.size() - before >= majority();
+  }
+
+  private Stream<ClockPoll.Reading> readingsOfRound() {
+    return readings.values().stream().filter(it -> it.tag() == round);
   }
 
   private int majority() {

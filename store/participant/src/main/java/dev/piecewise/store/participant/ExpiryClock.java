@@ -13,10 +13,10 @@ final class ExpiryClock {
 
   private final ClockQuorum clocks;
 
-  /** Those that came before the last poll. */
+  /** Those that came before the present round of polls. */
   private final List<Question> polled = new ArrayList<>();
 
-  /** Those for which the last poll's readings may be too old. */
+  /** Those for which that round's readings may be too old. */
   private final List<Question> unpolled = new ArrayList<>();
 
   private boolean hasHeard;
@@ -60,9 +60,13 @@ final class ExpiryClock {
     }
   }
 
+  /** A round lasts until its questions are answered, so it ends however slow the links are. */
   void poll(Context context) {
-    polled.addAll(unpolled);
-    unpolled.clear();
+    if (polled.isEmpty() && !unpolled.isEmpty()) {
+      polled.addAll(unpolled);
+      unpolled.clear();
+      clocks.beginRound();
+    }
     clocks.poll(context);
     hear(context);
   }
@@ -94,7 +98,7 @@ final class ExpiryClock {
    * overdue yet.
    */
   List<PendingRequest> takeUnanswered() {
-    if (!clocks.hasMajority()) {
+    if (!clocks.hasMajorityOfRound()) {
       return List.of();
     }
     hasHeardAll = hasHeard;

@@ -1,0 +1,66 @@
+package dev.piecewise.store.participant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Expiry;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.OpResult;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.shard.Vote;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A hold falls due at each moment between a leader's polls of the clocks, which are all right. */
+class LateCaptureTest {
+  private static final Bytes BALANCE = Bytes.of("b");
+  private static final Bytes HOLD = Bytes.of("{b}hold");
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 40, 200})
+  void aCaptureThatIsSentAfterItsTimeIsDeclined(int linkMillis) {
+    assertThat(dues().filter(due -> isCaptured(linkMillis, due, due + 1))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 40, 200})
+  void oneThatArrivesBeforeItCommits(int linkMillis) {
+    assertThat(dues()).allMatch(due -> isCaptured(linkMillis, due, due - 2L * linkMillis));
+  }
+
+  private static LongStream dues() {
+    return LongStream.range(2_000, 2_300);
+  }
+
+  /** It also demands that the hold gives back just what was not captured. */
+  private static boolean isCaptured(int linkMillis, long dueMillis, long sentMillis) {
+    var store =
+        new SimulatedStore(
+            1,
+            Map.of(),
+            ParticipantSettings.production(Duration.ofHours(1)),
+            new Pace(1_000L * linkMillis, 3_000, false));
+    var expiry = new Expiry(dueMillis, Optional.of(BALANCE), Optional.empty());
+    store.transact(
+        List.of(Subtransaction.of(new Op.Add(HOLD, 10), new Op.ReturnAt(HOLD, expiry))), _ -> {});
+    store.simulation.runFor(Duration.ofMillis(sentMillis));
+
+    var votes = new ArrayList<Vote>();
+    store.transact(List.of(Subtransaction.of(new Op.Add(HOLD, -3, 0))), votes::addAll);
+    store.simulation.runFor(Duration.ofSeconds(4));
+    store.read(Subtransaction.of(new Op.Get(BALANCE)), votes::addAll);
+    store.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(votes).hasSize(2).first().isInstanceOfAny(Vote.Yes.class, Vote.Declined.class);
+    boolean isCaptured = votes.getFirst() instanceof Vote.Yes;
+    assertThat(((Vote.Yes) votes.getLast()).results())
+        .containsExactly(new OpResult.Value(Optional.of(Bytes.of(isCaptured ? "7" : "10"))));
+    return isCaptured;
+  }
+}
