@@ -54,6 +54,7 @@ final class ExpiryClock {
 
   /** The request comes back from {@link #takeAnswered} or {@link #takeUnanswered}. */
   void ask(PendingRequest request, long atMillis, Context context) {
+    request.hasAskedClocks = true;
     unpolled.add(new Question(request, atMillis));
     if (polled.isEmpty()) {
       poll(context);
@@ -108,6 +109,6 @@ final class ExpiryClock {
   }
 
   private boolean isSettled(long atMillis) {
-    return hasPassed(atMillis) || !clocks.mayHavePassed(atMillis);
+    return (hasPassed(atMillis) && clocks.hasMajorityOfRound()) || !clocks.mayHavePassed(atMillis);
   }
 }

@@ -119,7 +119,7 @@ final class KeyExpirer {
       if (clock.hasPassed(atMillis)) {
         last = begin(ExpiryIndex.rowOf(atMillis, RowKeys.keyIn(need.row())));
       } else if (atMillis != Expiry.NEVER
-          && request.waitsForExpiry == 0
+          && !request.hasAskedClocks
           && clock.mayHavePassed(atMillis, context)) {
         latestDoubt = Math.max(latestDoubt, atMillis);
       }
@@ -256,7 +256,7 @@ final class KeyExpirer {
       waiters.clear();
       drop(end);
     } else if (targetMillis != Expiry.NEVER
-        && end.waitsForExpiry++ == 0
+        && !end.hasAskedClocks
         && clock.mayHavePassed(targetMillis, context)) {
       clock.ask(end, targetMillis, context);
       released.addAll(clock.takeAnswered(context));

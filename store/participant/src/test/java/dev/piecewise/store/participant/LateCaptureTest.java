@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LateCaptureTest {
   private static final Bytes BALANCE = Bytes.of("b");
   private static final Bytes HOLD = Bytes.of("{b}hold");
+  private static final Op CAPTURE = new Op.Add(HOLD, -3, 0);
 
   @ParameterizedTest
   @ValueSource(ints = {2, 40, 200})
@@ -34,25 +36,53 @@ class LateCaptureTest {
     assertThat(dues()).allMatch(due -> isCaptured(linkMillis, due, due - 2L * linkMillis));
   }
 
+  /** The capture first waits for the end of an earlier hold of that name, beside the new one. */
+  @Test
+  void soIsOneWhoseHoldIsMadeAgainWhileItWaits() {
+    var store = storeWithLinksOf(2);
+    store.transact(store.cut(Optional.empty(), holdUntil(1_000)), _ -> {});
+    store.simulation.runFor(Duration.ofMillis(900));
+    store.tables.get(1).pauseMicros = 320_000;
+    store.transact(
+        store.cut(Optional.empty(), List.of(CAPTURE, new Op.Add(Bytes.of("a"), 3))), _ -> {});
+    store.simulation.runFor(Duration.ofMillis(300));
+
+    var made = new ArrayList<Vote>();
+    var captured = new ArrayList<Vote>();
+    store.transact(store.cut(Optional.empty(), holdUntil(1_200)), made::addAll);
+    store.simulation.runFor(Duration.ofMillis(5));
+    store.transact(List.of(Subtransaction.of(CAPTURE)), captured::addAll);
+    store.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(made).hasExactlyElementsOfTypes(Vote.Yes.class);
+    assertThat(captured).hasExactlyElementsOfTypes(Vote.Declined.class);
+  }
+
+  private static SimulatedStore storeWithLinksOf(int millis) {
+    return new SimulatedStore(
+        2,
+        Map.of(),
+        ParticipantSettings.production(Duration.ofHours(1)),
+        new Pace(1_000L * millis, 3_000, false));
+  }
+
+  private static List<Op> holdUntil(long dueMillis) {
+    var expiry = new Expiry(dueMillis, Optional.of(BALANCE), Optional.empty());
+    return List.of(new Op.Add(HOLD, 10), new Op.ReturnAt(HOLD, expiry));
+  }
+
   private static LongStream dues() {
     return LongStream.range(2_000, 2_300);
   }
 
   /** It also demands that the hold gives back just what was not captured. */
   private static boolean isCaptured(int linkMillis, long dueMillis, long sentMillis) {
-    var store =
-        new SimulatedStore(
-            1,
-            Map.of(),
-            ParticipantSettings.production(Duration.ofHours(1)),
-            new Pace(1_000L * linkMillis, 3_000, false));
-    var expiry = new Expiry(dueMillis, Optional.of(BALANCE), Optional.empty());
-    store.transact(
-        List.of(Subtransaction.of(new Op.Add(HOLD, 10), new Op.ReturnAt(HOLD, expiry))), _ -> {});
+    var store = storeWithLinksOf(linkMillis);
+    store.transact(store.cut(Optional.empty(), holdUntil(dueMillis)), _ -> {});
     store.simulation.runFor(Duration.ofMillis(sentMillis));
 
     var votes = new ArrayList<Vote>();
-    store.transact(List.of(Subtransaction.of(new Op.Add(HOLD, -3, 0))), votes::addAll);
+    store.transact(List.of(Subtransaction.of(CAPTURE)), votes::addAll);
     store.simulation.runFor(Duration.ofSeconds(4));
     store.read(Subtransaction.of(new Op.Get(BALANCE)), votes::addAll);
     store.simulation.runFor(Duration.ofSeconds(2));

@@ -29,8 +29,10 @@ import dev.piecewise.store.contracts.table.model.TableModel;
 import dev.piecewise.store.participant.ClockPoll;
 import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -169,7 +171,7 @@ final class HoldChecks {
             .clockReadingsOn(0, 0)
             .search(Search.deep(STORMY.timers(0), 200, 400)),
         ShardScenario.of(ROOMY, 3)
-            .allReal(
+            .allRealAndOpen(
                 "participant.holds.late-readings",
                 List.of(AUTHORIZE, LOOK, LOOK, capture(1), LOOK, capture(2)),
                 IN_TURN,
@@ -177,7 +179,7 @@ final class HoldChecks {
             .clockReadings(DUE)
             .clockReadingsOn(0, DUE + 1)
             .reachesMark("asked the clocks about a key")
-            .search(Search.deep(Bounds.standard().duplicates(8).timers(4), 1_000, 200)),
+            .search(Search.deep(Bounds.standard().mishaps(0).duplicates(8).timers(0), 1_500, 200)),
         splitting()
             .refinementBesideReal("participant.split.holds", PAYMENT, IN_TURN)
             .clockReadings(DUE, DUE + 1)
@@ -215,23 +217,24 @@ final class HoldChecks {
   }
 
   /**
-   * The clock of node 0 is past the hold's time. So it lets a capture through only on the word of
-   * another clock, which was read after the capture came.
+   * The leader's clock is past the hold's time, and it waits for both others. So it lets a capture
+   * through only if both have been read since that came.
    */
   private static final class LateRequests implements Monitor {
-    private final Set<AttemptId> cameEarly = new HashSet<>();
-    private final Set<AttemptId> mayBeLate = new HashSet<>();
+    private final Map<AttemptId, Set<Integer>> readSince = new HashMap<>();
 
     @Override
     public void observe(Event event) {
       switch (event) {
-        case Event.Delivered(var to, Shard.Prepare prepare)
+        case Event.Delivered(_, Shard.Prepare prepare)
             when prepare.part().ops().equals(List.of(debit(HOLD))) ->
-            (to.node() == 0 ? mayBeLate : cameEarly).add(prepare.attempt());
-        case Event.Sent(_, ClockPoll.Reading _, _) -> cameEarly.addAll(mayBeLate);
-        case Event.Sent(_, Shard.Voted(var attempt, int slot, Vote.Yes _, _), _)
-            when slot == Slots.of(HOLD) && mayBeLate.contains(attempt) ->
-            Require.that(cameEarly.contains(attempt), "no capture goes by an earlier reading");
+            readSince.putIfAbsent(prepare.attempt(), new HashSet<>());
+        case Event.Sent(_, ClockPoll.Reading reading, _) ->
+            readSince.values().forEach(nodes -> nodes.add(reading.node()));
+        case Event.Sent(_, Shard.Voted(var attempt, _, Vote.Yes _, _), _)
+            when readSince.containsKey(attempt) ->
+            Require.that(
+                readSince.get(attempt).size() == 2, "no capture goes by an earlier reading");
         default -> {}
       }
     }

@@ -192,6 +192,13 @@ public final class ParticipantPieces {
 
   static Piece lineage(
       ShardPieces.Recipe recipe, ParticipantSettings participantSettings, boolean instantFetchers) {
+    return openLineage(recipe, participantSettings, instantFetchers)
+        .hide(Table.REPLICA, Table.CLIENT, SplitTransfer.PEER, ClockPoll.REPLICA);
+  }
+
+  /** With nothing hidden, for a monitor of what the replicas tell each other. */
+  static Piece openLineage(
+      ShardPieces.Recipe recipe, ParticipantSettings participantSettings, boolean instantFetchers) {
     ShardMap map = recipe.map();
     ShardMap.Range founder = map.rangesOf(recipe.shard()).getFirst();
     var cells = new TreeMap<>(recipe.cells());
@@ -208,7 +215,7 @@ public final class ParticipantPieces {
           lineage.and(
               onTable(map, child, participantSettings, TableContents.EMPTY, instantFetchers));
     }
-    return lineage.hide(Table.REPLICA, Table.CLIENT, SplitTransfer.PEER, ClockPoll.REPLICA);
+    return lineage;
   }
 
   /** What a model stands for: participants on a model of their table, with the same keys. */

@@ -112,8 +112,22 @@ record ShardScenario(
       List<ShardWorkItem> errands,
       AnyCoordinator.Habits habits,
       UnaryOperator<Piece> watch) {
-    Piece shards =
-        watch.apply(map.owners().stream().map(this::real).reduce(Piece::and).orElseThrow());
+    Piece shards = map.owners().stream().map(this::real).reduce(Piece::and).orElseThrow();
+    return driven(name, watch.apply(shards), errands, habits);
+  }
+
+  /** The same for a scenario of one shard, whose monitors also see what its replicas hide. */
+  Check allRealAndOpen(
+      String name,
+      List<ShardWorkItem> errands,
+      AnyCoordinator.Habits habits,
+      UnaryOperator<Piece> watch) {
+    Piece shard = ParticipantPieces.openLineage(recipeOf(first()), settings, instantFetchers);
+    return driven(name, watch.apply(shard), errands, habits);
+  }
+
+  private Check driven(
+      String name, Piece shards, List<ShardWorkItem> errands, AnyCoordinator.Habits habits) {
     return watched(name)
         .of(ShardPieces.promising(shards, ShardWorkloads.OPENING))
         .within(drivers(errands, habits))
@@ -150,11 +164,12 @@ record ShardScenario(
   }
 
   private Piece real(ShardMap.Owner founder) {
+    return ParticipantPieces.lineage(recipeOf(founder), settings, instantFetchers);
+  }
 
-    var recipe =
-        new ShardPieces.Recipe(
-            map, founder.shard(), childrenOf(founder), ShardWorkloads.OPENING, aging);
-    return ParticipantPieces.lineage(recipe, settings, instantFetchers);
+  private ShardPieces.Recipe recipeOf(ShardMap.Owner founder) {
+    return new ShardPieces.Recipe(
+        map, founder.shard(), childrenOf(founder), ShardWorkloads.OPENING, aging);
   }
 
   private Piece drivers(List<ShardWorkItem> errands, AnyCoordinator.Habits habits) {
