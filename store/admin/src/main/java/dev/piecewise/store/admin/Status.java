@@ -4,11 +4,10 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.piecewise.store.node.Address;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 
 /**
  * The state of a cluster, as {@code status --json} prints it. What is not known is null.
@@ -181,17 +180,26 @@ public record Status(
         && nodes.stream().noneMatch(node -> node.state() == Life.RECOVERING || node.diskHung());
   }
 
-  /** The zone that has most of these nodes, if any has. */
-  public Optional<String> zoneWithMostOf(List<Integer> replicas) {
-    List<String> zones =
-        nodes.stream()
-            .filter(it -> replicas.contains(it.id()))
-            .map(Node::zone)
-            .filter(Objects::nonNull)
-            .toList();
-    return zones.stream()
-        .filter(it -> 2 * Collections.frequency(zones, it) > replicas.size())
-        .findFirst();
+  /**
+   * Whether a group has a replica in this zone, and no majority of live votes outside it.
+   *
+   * @param diagnosis null if it has none
+   */
+  public boolean needsZone(String zone, List<Integer> replicas, Diagnosis diagnosis) {
+    var conditions = new HashMap<Integer, ReplicaCondition>();
+    if (diagnosis != null) {
+      diagnosis.causes().forEach((cause, ids) -> ids.forEach(id -> conditions.put(id, cause)));
+    }
+    List<Node> members = nodes.stream().filter(it -> replicas.contains(it.id())).toList();
+    long votesLeft =
+        members.stream()
+            .filter(it -> !zone.equals(it.zone()) && it.state() != Life.DOWN)
+            .map(it -> conditions.getOrDefault(it.id(), ReplicaCondition.WELL))
+            .filter(ReplicaCondition::countsTowardsQuorum)
+            .count();
+    long voters =
+        replicas.stream().filter(id -> conditions.get(id) != ReplicaCondition.REMOVED).count();
+    return 2 * votesLeft <= voters && members.stream().anyMatch(it -> zone.equals(it.zone()));
   }
 
   public long heldBy(int node) {

@@ -157,16 +157,15 @@ public final class StatusCommand implements Callable<Integer> {
                 Collectors.mapping(Status.Node::id, Collectors.toList())))
         .forEach(
             (zone, nodes) -> {
-              Predicate<List<Integer>> stops =
-                  replicas -> status.zoneWithMostOf(replicas).equals(Optional.of(zone));
               long shards =
-                  status.shards().stream().map(Status.Shard::replicas).filter(stops).count();
+                  status.shards().stream().filter(it -> status.needsZone(zone, it.replicas(), it.diagnosis())).count();
+              boolean stopsDirectory = status.needsZone(zone, status.directoryReplicas(), status.directoryDiagnosis());
               out.printf(
                   "Zone %s has %s. Its loss would stop %s%s.%n",
                   zone,
                   Diagnosis.name(nodes),
                   shards == 0 ? "no shard" : shards + " of the shards",
-                  stops.test(status.directoryReplicas()) ? ", and would stop the directory" : "");
+                  stopsDirectory ? ", and would stop the directory" : "");
             });
   }
 

@@ -57,8 +57,12 @@ final class Scenes {
     return Stream.concat(
                 status.shards().stream().map(Status.Shard::replicas),
                 Stream.of(status.directoryReplicas()))
-            .allMatch(nodes -> nodes.size() == 3 && status.zoneWithMostOf(nodes).isEmpty())
+            .allMatch(ids -> ids.size() == 3 && zonesOf(ids, status) == 3)
         && status.nodes().stream().allMatch(node -> node.zone() != null);
+  }
+
+  private static long zonesOf(List<Integer> ids, Status status) {
+    return status.nodes().stream().filter(it -> ids.contains(it.id())).map(Status.Node::zone).distinct().count();
   }
 
   /** The other nodes have read the description already. */

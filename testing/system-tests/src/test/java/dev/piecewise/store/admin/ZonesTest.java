@@ -18,8 +18,7 @@ class ZonesTest {
     try (var cluster = TestCluster.start(dir, 6, 16, "--zones=3")) {
       assertThat(cluster.status()).matches(Scenes::isSpreadOverThreeZones);
       assertThat(cluster.marks("move between zones begun", 0, 1, 2)).isZero();
-      assertThat(cluster.run("status").out())
-          .contains("Zone zone-0 has nodes 0 and 3. Its loss would stop no shard.");
+      cluster.awaitStatusText("Zone zone-0 has nodes 0 and 3\\. Its loss would stop no shard\\.");
 
       List.of(0, 3).forEach(cluster::kill);
 

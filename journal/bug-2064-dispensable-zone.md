@@ -1,0 +1,10 @@
+# B2064: `status` calls a zone dispensable that is not
+
+**Found by** an independent test. With one of three nodes dead, `status` said of another zone that "its loss would stop no shard". Its loss then stopped 4 of 4.
+
+**Cause.** It counted where the replicas are placed, and not which of them can vote.
+
+**Fix.** `Status.needsZone` counts the votes outside the zone by the rule that judges a shard's health: a replica that is down, copying, unproven or cut off has none. A shard that has stopped already counts for each of its zones.
+`--safe-to-stop` did not have the mistake. Witnesses have no zone in the description, so the line does not speak of them.
+
+**Test.** `ZoneLossTest`, without processes.
