@@ -3,9 +3,13 @@ package dev.piecewise.store.admin;
 import dev.piecewise.store.contracts.shard.IdFence;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.recovery.AttemptEvidence;
+import dev.piecewise.store.recovery.AttemptEvidence.CopyRow;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /**
  * Decides whether the surviving commit histories cover all that a damaged shard may have lost, and
@@ -17,6 +21,8 @@ final class HistoryCoverage {
     boolean historyBegun;
     long gapDeadlinesBelowMillis;
     IdFence fence;
+    long copiedDeadlinesBelowMillis;
+    final Set<CopyRow> copyRows = EnumSet.noneOf(CopyRow.class);
   }
 
   private final long deadlinesBelowMillis;
@@ -34,9 +40,17 @@ final class HistoryCoverage {
     seen.historyBegun |= page.begun();
     seen.gapDeadlinesBelowMillis =
         Math.max(seen.gapDeadlinesBelowMillis, page.gapDeadlinesBelowMillis());
+    seen.copiedDeadlinesBelowMillis =
+        Math.max(seen.copiedDeadlinesBelowMillis, page.copiedDeadlinesBelowMillis());
+    seen.copyRows.addAll(page.copyRows());
     if (page.fence() != null && (isLog || seen.fence == null)) {
       seen.fence = page.fence();
     }
+  }
+
+  /** The shard will go on from its unfinished copy. */
+  void keepsCopy(int shard) {
+    shards.computeIfAbsent(shard, _ -> new Seen()).copyRows.add(CopyRow.TORN);
   }
 
   /** The fences that survive. A damaged shard may have lost its own. */
@@ -52,18 +66,34 @@ final class HistoryCoverage {
    *
    * @param isPrefix whether it goes on from exactly the state that was read, and has not served
    *     since its loss
+   * @param mayHaveLostAParent whether any shard has no rows that can be relied on
    */
-  IdFence neededFor(int shard, SlotRange slots, boolean isPrefix) {
-    if (isPrefix && shards.get(shard).historyBegun) {
-      return IdFence.NONE;
-    }
-    long gap =
-        shards.entrySet().stream()
-            .filter(it -> it.getKey() != shard)
-            .mapToLong(it -> gapOf(it.getValue()))
-            .max()
-            .orElse(0);
-    return gap == 0 ? IdFence.NONE : new IdFence(true, List.of(new IdFence.Closed(slots, gap)));
+  IdFence neededFor(int shard, SlotRange slots, boolean isPrefix, boolean mayHaveLostAParent) {
+    long gap = isPrefix && shards.get(shard).historyBegun ? 0 : mostBeside(shard, this::gapOf);
+    long bound = Math.max(gap, mostBeside(shard, it -> copyGapOf(it, mayHaveLostAParent)));
+    return bound == 0
+        ? IdFence.NONE
+        : new IdFence(gap != 0, List.of(new IdFence.Closed(slots, bound)));
+  }
+
+  private long mostBeside(int shard, ToLongFunction<Seen> bound) {
+    return shards.entrySet().stream()
+        .filter(it -> it.getKey() != shard)
+        .map(Map.Entry::getValue)
+        .mapToLong(bound)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * A copy gets its keys before its history. A split's child keeps an unfinished one only if its
+   * parent has lost the rows, and otherwise that parent has the history.
+   */
+  private long copyGapOf(Seen seen, boolean mayHaveLostAParent) {
+    boolean isAdopted = mayHaveLostAParent && seen.copyRows.equals(Set.of(CopyRow.CHUNK));
+    return isAdopted || seen.copyRows.contains(CopyRow.TORN)
+        ? deadlinesBelowMillis
+        : seen.copiedDeadlinesBelowMillis;
   }
 
   /** In a table that has not served at version 3, the gap has yet to end. */

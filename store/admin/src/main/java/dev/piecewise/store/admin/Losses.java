@@ -235,6 +235,9 @@ final class Losses {
     for (SurvivingReplicas shard : groups) {
       Optional<Source> source = shard.group().slots() == null ? Optional.empty() : sourceOf(shard);
       if (source.isPresent()) {
+        if (!shard.isServing() && shard.loss() == Loss.PARTS_OF_WRITES) {
+          coverage.keepsCopy(source.get().shard());
+        }
         Consumer<Sign> reader = sign -> search.take(source.get().shard(), sign);
         forgottenBelow =
             Math.max(
@@ -256,8 +259,12 @@ final class Losses {
     search.dropWhatNeverCommitted();
     search.found.values().stream().filter(told::add).forEach(listener::atRisk);
     fence = fence.and(coverage.surviving());
+    boolean anyLacksRows = kept.keySet().stream().anyMatch(it -> it.source().isEmpty());
     for (Damaged shard : damagedAmong(groups)) {
-      fence = fence.and(coverage.neededFor(shard.shard(), shard.slots(), shard.isBoundByItsNo()));
+      fence =
+          fence.and(
+              coverage.neededFor(
+                  shard.shard(), shard.slots(), shard.isBoundByItsNo(), anyLacksRows));
       List<LocalWrites> writes = tails.getOrDefault(shard.shard(), new LogTail()).writes();
       writes.stream()
           .flatMap(it -> transactionsIn(it, shard.shard()))

@@ -158,8 +158,11 @@ public final class StatusCommand implements Callable<Integer> {
         .forEach(
             (zone, nodes) -> {
               long shards =
-                  status.shards().stream().filter(it -> status.needsZone(zone, it.replicas(), it.diagnosis())).count();
-              boolean stopsDirectory = status.needsZone(zone, status.directoryReplicas(), status.directoryDiagnosis());
+                  status.shards().stream()
+                      .filter(it -> status.needsZone(zone, it.replicas(), it.diagnosis()))
+                      .count();
+              boolean stopsDirectory =
+                  status.needsZone(zone, status.directoryReplicas(), status.directoryDiagnosis());
               out.printf(
                   "Zone %s has %s. Its loss would stop %s%s.%n",
                   zone,

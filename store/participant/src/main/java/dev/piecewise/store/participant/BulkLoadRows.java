@@ -98,6 +98,6 @@ public final class BulkLoadRows {
         closed.isEmpty() ? Optional.empty() : Optional.of(IdFence.closing(closed));
     rows.accept(
         RowKeys.GENERATION,
-        new ShardRow.Generation(0, expiredBelowMillis, gap, fence, List.of(), true));
+        new ShardRow.Generation(0, expiredBelowMillis, gap, fence, List.of(), true, 0));
   }
 }

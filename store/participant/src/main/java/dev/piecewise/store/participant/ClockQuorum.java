@@ -96,7 +96,11 @@ final class ClockQuorum {
     readings.put(reading.node(), reading);
     if (hasMajority()) {
       reachedMillis =
-          readings.values().stream().map(ClockPoll.Reading::millis).sorted(Comparator.reverseOrder()).toList().get(majority() - 1);
+          readings.values().stream()
+              .map(ClockPoll.Reading::millis)
+              .sorted(Comparator.reverseOrder())
+              .toList()
+              .get(majority() - 1);
     }
   }
 

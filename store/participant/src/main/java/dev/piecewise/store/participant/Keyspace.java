@@ -11,6 +11,7 @@ import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.IdFence;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.RecordedOutcome;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.shard.VoteEvaluator;
@@ -34,6 +35,7 @@ final class Keyspace {
   private Optional<IdFence> fence = Optional.empty();
   private List<Long> fencesRaised = List.of();
   private boolean historyBegun = true;
+  private long copiedDeadlinesBelowMillis;
 
   /** How many outcomes of dated ids this leader has written. */
   private long datedIdsWritten;
@@ -64,6 +66,7 @@ final class Keyspace {
     fence = Optional.empty();
     fencesRaised = List.of();
     historyBegun = true;
+    copiedDeadlinesBelowMillis = 0;
   }
 
   void recover(ShardRow.Generation generation) {
@@ -74,6 +77,7 @@ final class Keyspace {
     fence = generation.fence();
     fencesRaised = generation.fencesRaised();
     historyBegun = generation.historyBegun();
+    copiedDeadlinesBelowMillis = generation.copiedDeadlinesBelowMillis();
   }
 
   void recover(ShardRow.KeyCount keyCount) {
@@ -125,6 +129,13 @@ final class Keyspace {
       fencesRaised = Stream.concat(fencesRaised.stream(), Stream.of(order.name())).toList();
       setFence(fence().and(order.fence()));
     }
+  }
+
+  /** For a table that goes on from an unfinished copy. Its history lacks rows for good. */
+  void closeCopied(SlotRange slots, long deadlinesBelowMillis) {
+    copiedDeadlinesBelowMillis = Math.max(copiedDeadlinesBelowMillis, deadlinesBelowMillis);
+    var closed = new IdFence.Closed(slots, deadlinesBelowMillis);
+    setFence(fence().and(IdFence.closing(List.of(closed))));
   }
 
   void setFence(IdFence next) {
@@ -344,6 +355,7 @@ final class Keyspace {
             gap,
             fence,
             fencesRaised,
-            historyBegun));
+            historyBegun,
+            copiedDeadlinesBelowMillis));
   }
 }

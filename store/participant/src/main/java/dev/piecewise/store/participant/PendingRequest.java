@@ -105,7 +105,9 @@ final class PendingRequest implements RowTask {
   /** How often the {@link KeyExpirer} has had it wait. */
   int waitsForExpiry;
 
-  /** Once it is answered, the {@link ExpiryClock} knows of every time that passed before it came. */
+  /**
+   * Once it is answered, the {@link ExpiryClock} knows of every time that passed before it came.
+   */
   boolean hasAskedClocks;
 
   private PendingRequest(

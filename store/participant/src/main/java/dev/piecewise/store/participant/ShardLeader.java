@@ -132,7 +132,8 @@ final class ShardLeader {
             writePipeline, slotOwnership, rowCache, keyspace, listedIds, pageRows);
     entryReader =
         new EntryReader(leadership, writePipeline, slotOwnership, shardAdmission, pageRows);
-    clocks = new ClockQuorum(leadership, slotOwnership, participantSettings.limits().waitersPerKey());
+    clocks =
+        new ClockQuorum(leadership, slotOwnership, participantSettings.limits().waitersPerKey());
     var expiryClock = new ExpiryClock(clocks);
     keyExpirer =
         new KeyExpirer(

@@ -275,6 +275,8 @@ public sealed interface ShardRow extends Table.Sized {
    *
    * @param fencesRaised the names of the orders that the fence has taken in
    * @param historyBegun as in {@link Watermarks}, which a table that 0.1.0 has restored may lack
+   * @param copiedDeadlinesBelowMillis 0, unless the table goes back to an unfinished copy. That may
+   *     have the writes of ids with earlier deadlines, and not their {@link CommitHistory}
    */
   record Generation(
       long number,
@@ -282,14 +284,15 @@ public sealed interface ShardRow extends Table.Sized {
       Optional<HistoryGap> gap,
       Optional<IdFence> fence,
       List<Long> fencesRaised,
-      boolean historyBegun)
+      boolean historyBegun,
+      long copiedDeadlinesBelowMillis)
       implements ShardRow {
     public Generation {
       fencesRaised = List.copyOf(fencesRaised);
     }
 
     public Generation(long number, long expiredBelowMillis) {
-      this(number, expiredBelowMillis, Optional.empty(), Optional.empty(), List.of(), true);
+      this(number, expiredBelowMillis, Optional.empty(), Optional.empty(), List.of(), true, 0);
     }
   }
 

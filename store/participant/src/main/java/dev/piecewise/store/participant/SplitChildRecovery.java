@@ -149,8 +149,7 @@ final class SplitChildRecovery {
     }
     if (hasRows) {
       context.mark("closed its slots");
-      var closed = new IdFence.Closed(slots, context.clockMillis() + horizonMillis);
-      keyspace.setFence(keyspace.fence().and(IdFence.closing(List.of(closed))));
+      keyspace.closeCopied(slots, context.clockMillis() + horizonMillis);
     }
     writePipeline.put(RowKeys.KEY_COUNT, count);
     writePipeline.flush(context);

@@ -69,7 +69,8 @@ class IdFenceTest {
     restartOn(
         Map.of(
             RowKeys.GENERATION,
-            new ShardRow.Generation(0, 0, Optional.empty(), Optional.empty(), List.of(), false)));
+            new ShardRow.Generation(
+                0, 0, Optional.empty(), Optional.empty(), List.of(), false, 0)));
 
     assertThat(((ShardRow.Generation) rows().get(RowKeys.GENERATION)).gap()).isPresent();
   }
@@ -139,6 +140,25 @@ class IdFenceTest {
     order(new Reconciliation.Reopen());
     assertThat(send("{b}new")).isInstanceOf(Vote.Yes.class);
     assertThat(send("{b}new")).isEqualTo(committed("{b}new"));
+  }
+
+  /** B2076. A later recovery must know it, to fence a shard that has lost an id of that time. */
+  @Test
+  void thatItsHistoryLacksRowsOutlivesTheReopeningAndASplit() {
+    assertThat(send("{b}copied")).isInstanceOf(Vote.Yes.class);
+    var torn = new TreeMap<>(rows());
+    torn.put(Table.TORN, new ShardRow.IndexEntry());
+    long latest = outside().clockMillis() + 3_600_000;
+    restartOn(torn);
+    restartOn(rows());
+
+    order(new Reconciliation.Reopen());
+    store.split(Slots.of(Bytes.of("b")));
+    pass(1);
+
+    assertThat(List.of(rows(), store.tables.getLast().rows))
+        .map(it -> (ShardRow.Generation) it.get(RowKeys.GENERATION))
+        .allMatch(it -> it.copiedDeadlinesBelowMillis() > latest);
   }
 
   private static IdFence closing(SlotRange slots, long deadlinesBelowMillis) {

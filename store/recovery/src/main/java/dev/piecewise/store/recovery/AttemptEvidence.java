@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.IdFence;
 import dev.piecewise.store.participant.ShardRow;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One page of what a replica's table or log shows of the attempts across shards.
@@ -39,24 +41,59 @@ public record AttemptEvidence(
    * @param begun see {@link ShardRow.Watermarks}
    * @param gapDeadlinesBelowMillis that of its {@link ShardRow.HistoryGap}, or 0
    * @param fence null if the page does not show it
+   * @param copiedDeadlinesBelowMillis see {@link ShardRow.Generation}
+   * @param copyRows those that the page has
    */
   public record History(
-      boolean hasOldRows, boolean begun, long gapDeadlinesBelowMillis, IdFence fence) {
+      boolean hasOldRows,
+      boolean begun,
+      long gapDeadlinesBelowMillis,
+      IdFence fence,
+      long copiedDeadlinesBelowMillis,
+      Set<CopyRow> copyRows) {
     public static final History NOT_SHOWN = new History(false, false, 0, null);
+
+    public History(boolean hasOldRows, boolean begun, long gapDeadlinesBelowMillis, IdFence fence) {
+      this(hasOldRows, begun, gapDeadlinesBelowMillis, fence, 0, Set.of());
+    }
 
     History with(ShardRow.Watermarks marks) {
       return new History(
           hasOldRows || !marks.historyBegun(),
           begun || marks.historyBegun(),
           gapDeadlinesBelowMillis,
-          fence);
+          fence,
+          copiedDeadlinesBelowMillis,
+          copyRows);
     }
 
     History with(ShardRow.Generation row) {
       long gap = row.gap().map(ShardRow.HistoryGap::deadlinesBelowMillis).orElse(0L);
       return new History(
-          hasOldRows || !row.historyBegun(), begun, gap, row.fence().orElse(IdFence.NONE));
+          hasOldRows || !row.historyBegun(),
+          begun,
+          gap,
+          row.fence().orElse(IdFence.NONE),
+          row.copiedDeadlinesBelowMillis(),
+          copyRows);
     }
+
+    History with(CopyRow row) {
+      Set<CopyRow> rows = EnumSet.of(row);
+      rows.addAll(copyRows);
+      return new History(
+          hasOldRows, begun, gapDeadlinesBelowMillis, fence, copiedDeadlinesBelowMillis, rows);
+    }
+  }
+
+  /** The rows that tell whether a table is an unfinished copy. */
+  public enum CopyRow {
+    /** It is a kept copy that has yet to be mended. */
+    TORN,
+    /** A split has begun to fill it. */
+    CHUNK,
+    /** It owns slots, so that split has ended. */
+    OWNERSHIP
   }
 
   /**

@@ -15,6 +15,7 @@ import dev.piecewise.store.participant.CommittedYes;
 import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
 import dev.piecewise.store.participant.StoredVote;
+import dev.piecewise.store.recovery.AttemptEvidence.CopyRow;
 import dev.piecewise.store.recovery.AttemptEvidence.Kind;
 import dev.piecewise.store.recovery.AttemptEvidence.LocalWrites;
 import dev.piecewise.store.recovery.AttemptEvidence.RowHolder;
@@ -215,6 +216,9 @@ final class AttemptEvidenceReader {
         history = history.with(marks);
       }
       case ShardRow.Generation generation -> history = history.with(generation);
+      case ShardRow.LastReceivedChunk _ -> history = history.with(CopyRow.CHUNK);
+      case ShardRow.OwnershipRecord _ -> history = history.with(CopyRow.OWNERSHIP);
+      case Object _ when row.equals(Table.TORN) -> history = history.with(CopyRow.TORN);
       case ShardRow.PartialGcProgress it -> collected.addAll(it.stretches());
       case ShardRow.AbortRecord(var slots) ->
           note(RowKeys.attemptIn(row), Kind.ABORTED, slots, Optional.empty(), List.of());

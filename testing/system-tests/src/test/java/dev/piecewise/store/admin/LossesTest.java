@@ -10,6 +10,7 @@ import dev.piecewise.store.contracts.shard.IdFence;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.participant.ShardRow.CollectedRange;
 import dev.piecewise.store.recovery.AttemptEvidence;
+import dev.piecewise.store.recovery.AttemptEvidence.CopyRow;
 import dev.piecewise.store.recovery.AttemptEvidence.History;
 import dev.piecewise.store.recovery.AttemptEvidence.Kind;
 import dev.piecewise.store.recovery.AttemptEvidence.LocalWrites;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +50,9 @@ class LossesTest {
   private final Map<Integer, List<LocalWrites>> writes = new HashMap<>();
   private IdFence fence;
   private int inMidCopy = -1;
+
+  /** Where that copy can go back to. It is null once the copy is kept. */
+  private Long beforeCopy = 1L;
 
   /** What follows a sign in a log. */
   private final IdentityHashMap<Sign, List<RowHolder>> rowNumbers = new IdentityHashMap<>();
@@ -266,6 +271,58 @@ class LossesTest {
     assertThat(fence.closed()).hasSize(2).allMatch(it -> it.deadlinesBelowMillis() >= latest);
   }
 
+  /** B2076. The copy may have a write without its history, and the other shard has lost the id. */
+  @Test
+  void aKeptCopyClosesTheOtherDamagedShards() {
+    long latest = Instant.now().plus(Duration.ofHours(1)).toEpochMilli();
+    inMidCopy = 1;
+    beforeCopy = null;
+
+    list();
+
+    assertThat(fence.closed())
+        .extracting(IdFence.Closed::slots)
+        .containsExactly(new SlotRange(20, 29));
+    assertThat(fence.closed()).allMatch(it -> it.deadlinesBelowMillis() >= latest);
+    assertThat(fence.doubtsOld()).isFalse();
+  }
+
+  @Test
+  void soDoesOneThatIsBeingMended() {
+    histories.put(0, copy(0, CopyRow.TORN, CopyRow.OWNERSHIP));
+
+    list();
+
+    assertThat(fence.closed()).hasSize(2);
+  }
+
+  @Test
+  void andOneThatAnEarlierRecoveryKept() {
+    histories.put(0, copy(800));
+
+    list();
+
+    assertThat(fence.closed())
+        .extracting(IdFence.Closed::deadlinesBelowMillis)
+        .containsExactly(800L, 800L);
+  }
+
+  @Test
+  void anUnfinishedSplitDoesSoOnlyIfItsParentMayBeLost() {
+    histories.put(0, copy(0, CopyRow.CHUNK, CopyRow.OWNERSHIP));
+    histories.put(1, copy(0, CopyRow.CHUNK));
+    list();
+    assertThat(fence).isEqualTo(IdFence.NONE);
+
+    inMidCopy = 2;
+    beforeCopy = 0L;
+    list();
+
+    assertThat(fence.closed())
+        .extracting(IdFence.Closed::slots)
+        .containsExactly(new SlotRange(20, 29));
+  }
+
   @Test
   void aFenceThatSurvivesAnywhereIsRaisedAgain() {
     var earlier = IdFence.closing(List.of(new IdFence.Closed(new SlotRange(0, 19), 5)));
@@ -274,6 +331,10 @@ class LossesTest {
     list();
 
     assertThat(fence).isEqualTo(earlier);
+  }
+
+  private static History copy(long deadlinesBelowMillis, CopyRow... rows) {
+    return new History(false, true, 0, IdFence.NONE, deadlinesBelowMillis, Set.of(rows));
   }
 
   private void show(int shard, long stamp, Kind kind, List<Integer> slots, String... keys) {
@@ -366,7 +427,7 @@ class LossesTest {
                 9,
                 0,
                 shard == inMidCopy ? 20 : 0,
-                shard == inMidCopy ? Long.valueOf(1) : null,
+                shard == inMidCopy ? beforeCopy : null,
                 RecoveryHistory.NONE,
                 null,
                 List.of(),

@@ -62,7 +62,11 @@ final class Scenes {
   }
 
   private static long zonesOf(List<Integer> ids, Status status) {
-    return status.nodes().stream().filter(it -> ids.contains(it.id())).map(Status.Node::zone).distinct().count();
+    return status.nodes().stream()
+        .filter(it -> ids.contains(it.id()))
+        .map(Status.Node::zone)
+        .distinct()
+        .count();
   }
 
   /** The other nodes have read the description already. */

@@ -113,7 +113,7 @@ final class ShardGuide implements Guide<ShardModel> {
     stretch.changes().forEach(change -> logged(shard, change, lineage));
     // A batch shows only its last bound, and votes in it may have been cast under an earlier one.
     for (Disk.Change change : stretch.whole()) {
-      if (change instanceof Disk.Put(_, ShardRow.Generation(_, long expiredBelow, _, _, _, _))
+      if (change instanceof Disk.Put(_, ShardRow.Generation(_, long expiredBelow, _, _, _, _, _))
           && expiredBelow > Long.MIN_VALUE) {
         expire(shard, expiredBelow - 1, lineage);
       }

@@ -77,7 +77,7 @@ final class ShardRows {
       case ShardRow.AbridgedVote _ ->
           throw new ValidationInconclusive("the recording starts with an abridged vote");
       case ShardRow.Prepared _, ShardRow.CommittedRows _ -> numbered.add(row);
-      case ShardRow.Generation(long number, long expiredBelowMillis, _, _, _, _) ->
+      case ShardRow.Generation(long number, long expiredBelowMillis, _, _, _, _, _) ->
           voteEvaluator =
               new VoteEvaluator(number, voteEvaluator.generationsKept(), expiredBelowMillis);
       case ShardRow.LastLoss _ ->
