@@ -101,7 +101,7 @@ final class AdminCommands implements AutoCloseable {
             () -> CompletableFuture.supplyAsync(this::reportToWitnesses, thread), identity::use);
     identityAdmin = new IdentityAdmin(node, identity, access::take);
     reconciliations = new Reconciliations(node);
-    backupRelay = new BackupRelay(node);
+    backupRelay = new BackupRelay(node, version);
   }
 
   CompletableFuture<Bytes> answer(List<Bytes> arguments) {

@@ -9,6 +9,8 @@ import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.MalformedValue;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.identity.version.NodeVersion;
+import dev.piecewise.store.identity.version.Release;
 import dev.piecewise.store.participant.Participant;
 import java.time.Duration;
 import java.util.Base64;
@@ -20,9 +22,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * An adapter that answers {@code PIECEWISE BACKUP shard subscriber number slot query} from this
- * node's replica of the shard. The query and the reply are encoded as between peers, in Base64. The
- * reply is empty if the replica does not serve the slot, or takes too long.
+ * An adapter that answers {@code PIECEWISE BACKUP shard subscriber number slot query version} from
+ * this node's replica of the shard. The version is the highest that the asker runs. The query and
+ * the reply are encoded as between peers, in Base64. The reply is empty if the replica does not
+ * serve the slot, or takes too long.
  */
 public final class BackupRelay implements Machine<Backup.Reply> {
   /** How long a replica may take. */
@@ -33,6 +36,7 @@ public final class BackupRelay implements Machine<Backup.Reply> {
   private final Map<Long, CompletableFuture<Optional<Backup.Reply>>> waiting =
       new ConcurrentHashMap<>();
   private final Node node;
+  private final NodeVersion version;
   private final Ref<Backup.Reply> self;
 
   /** Built only when a backup is first taken. */
@@ -40,7 +44,10 @@ public final class BackupRelay implements Machine<Backup.Reply> {
     static final Codec CODEC = NodeWiring.codec();
   }
 
-  BackupRelay(Node node) {
+  record Question(int shard, Backup.Request request) {}
+
+  BackupRelay(Node node, NodeVersion version) {
+    this.version = version;
     this.node = node;
     self = node.attach(Placement.DESK.at(node.id()), _ -> this, Backup.READER);
   }
@@ -59,7 +66,8 @@ public final class BackupRelay implements Machine<Backup.Reply> {
         Long.toString(subscriber),
         Long.toString(number),
         Integer.toString(slot),
-        Base64.getEncoder().encodeToString(codec().encode(query)));
+        Base64.getEncoder().encodeToString(codec().encode(query)),
+        Integer.toString(Release.THIS.newest()));
   }
 
   /** What a node's answer to a {@link #command} says. */
@@ -81,24 +89,9 @@ public final class BackupRelay implements Machine<Backup.Reply> {
 
   private Optional<Backup.Reply> ask(List<String> words) {
     ClusterConfig.require(waiting.size() < MOST_WAITING, "too many backup requests are waiting");
-    Ref<Backup.Request> replica;
-    Backup.Request request;
-    try {
-      ClusterConfig.require(words.size() == 5, "wrong number of arguments");
-      replica = Backup.at(node.id(), Integer.parseInt(words.get(0)));
-      Object query = codec().decode(Base64.getDecoder().decode(words.get(4)));
-      ClusterConfig.require(query instanceof Backup.Query, "no query");
-      request =
-          new Backup.Request(
-              Long.parseLong(words.get(1)),
-              Long.parseLong(words.get(2)),
-              Integer.parseInt(words.get(3)),
-              (Backup.Query) query,
-              self);
-    } catch (IllegalArgumentException | MalformedValue mistake) {
-      throw new IllegalArgumentException(
-          "PIECEWISE BACKUP is for the backup subcommand of this node's release", mistake);
-    }
+    Question question = questionIn(words, version.active(), self);
+    Ref<Backup.Request> replica = Backup.at(node.id(), question.shard());
+    Backup.Request request = question.request();
     if (!serves(replica, request.slot())) {
       return Optional.empty();
     }
@@ -110,6 +103,27 @@ public final class BackupRelay implements Machine<Backup.Reply> {
           .join();
     } finally {
       waiting.remove(request.number(), reply);
+    }
+  }
+
+  /** An earlier release would skip the fields that it does not know, and back up less. */
+  static Question questionIn(List<String> words, int clusterVersion, Ref<Backup.Reply> reader) {
+    try {
+      ClusterConfig.require(words.size() == 6, "wrong number of arguments");
+      ClusterConfig.require(Integer.parseInt(words.get(5)) >= clusterVersion, "too old");
+      Object query = codec().decode(Base64.getDecoder().decode(words.get(4)));
+      ClusterConfig.require(query instanceof Backup.Query, "no query");
+      return new Question(
+          Integer.parseInt(words.get(0)),
+          new Backup.Request(
+              Long.parseLong(words.get(1)),
+              Long.parseLong(words.get(2)),
+              Integer.parseInt(words.get(3)),
+              (Backup.Query) query,
+              reader));
+    } catch (IllegalArgumentException | MalformedValue mistake) {
+      throw new IllegalArgumentException(
+          "PIECEWISE BACKUP is for the backup subcommand of this node's release", mistake);
     }
   }
 
