@@ -19,6 +19,9 @@ final class ExpiryClock {
   /** Those for which that round's readings may be too old. */
   private final List<Question> unpolled = new ArrayList<>();
 
+  /** Whether the round began after the last tick, so that the clocks have had no time for it. */
+  private boolean isRoundNew;
+
   private boolean hasHeard;
 
   /** Whether all clocks have had their say, or their time for it. One alone may be slow. */
@@ -67,6 +70,7 @@ final class ExpiryClock {
       polled.addAll(unpolled);
       unpolled.clear();
       clocks.beginRound();
+      isRoundNew = true;
     }
     clocks.poll(context);
     hear(context);
@@ -95,11 +99,13 @@ final class ExpiryClock {
   }
 
   /**
-   * Those on which the clocks that answer disagree, while the others are silent. Their keys are not
-   * overdue yet.
+   * Those on which the clocks that answer disagree, while the others have been silent since the
+   * last tick. Their keys are not overdue yet.
    */
   List<PendingRequest> takeUnanswered() {
-    if (!clocks.hasMajorityOfRound()) {
+    boolean mayYetBeAnswered = isRoundNew && !polled.isEmpty();
+    isRoundNew = false;
+    if (mayYetBeAnswered || !clocks.hasMajorityOfRound()) {
       return List.of();
     }
     hasHeardAll = hasHeard;

@@ -166,10 +166,11 @@ final class HoldChecks {
             .reachesMark("asked the clocks about a key")
             .search(Search.deep(STORMY, 100, 400)),
         unseen("participant.holds.overdue", splitting()).search(Search.deep(STORMY, 100, 500)),
-        // If no timer fires, the leader never gives up on the clock that would outvote its own.
+        // Before its second timer, the leader never gives up on the clock that would outvote its
+        // own.
         unseen("participant.holds.one-slow-clock", ShardScenario.of(ROOMY, 3, 1))
             .clockReadingsOn(0, 0)
-            .search(Search.deep(STORMY.timers(0), 200, 400)),
+            .search(Search.deep(STORMY.timers(1), 200, 400)),
         ShardScenario.of(ROOMY, 3)
             .allRealAndOpen(
                 "participant.holds.late-readings",
