@@ -19,7 +19,7 @@ Two such answers were a majority that had not reached the time. The gap is as wi
 **A second way, found by reading.** A request that had waited once for anything never asked the clocks. If it had waited for the end of an earlier key of that name, and the key was made again meanwhile, it went by a poll of up to 250 ms before. The same test shows that.
 
 **A third, which that test pointed out.** If two clocks disagree and the third is silent, the next tick lets the request go. That tick could come just after the question, so a leader with a slow clock gave the third no time.
-`participant.holds.one-slow-clock` had allowed no timer. With one, it failed after 358 runs, and after the fix it held for 75,700. A question now waits for a whole tick.
+`participant.holds.one-slow-clock` had allowed no timer. With one, it failed after 358 runs, and after the fix it held for 75,700. A question now waits for a whole tick. [A fourth](bug-2098-a-slow-leader-does-not-ask.md) has its own page.
 
 **Fix.** Polls belong to numbered rounds. A reading of any age shows that a time has passed, but only one of the question's own round shows that it has not. A request skips the question only once it has had such a round.
 

@@ -23,6 +23,10 @@ final class HistoryCoverage {
     IdFence fence;
     long copiedDeadlinesBelowMillis;
     final Set<CopyRow> copyRows = EnumSet.noneOf(CopyRow.class);
+
+    boolean isUnfinishedSplit() {
+      return copyRows.contains(CopyRow.CHUNK) && !copyRows.contains(CopyRow.OWNERSHIP);
+    }
   }
 
   private final long deadlinesBelowMillis;
@@ -51,6 +55,11 @@ final class HistoryCoverage {
   /** The shard will go on from its unfinished copy. */
   void keepsCopy(int shard) {
     shards.computeIfAbsent(shard, _ -> new Seen()).copyRows.add(CopyRow.TORN);
+  }
+
+  /** Whether its table has some of a split's chunks, and not the last. */
+  boolean isUnfinishedSplit(int shard) {
+    return shards.containsKey(shard) && shards.get(shard).isUnfinishedSplit();
   }
 
   /** The fences that survive. A damaged shard may have lost its own. */
@@ -90,7 +99,7 @@ final class HistoryCoverage {
    * parent has lost the rows, and otherwise that parent has the history.
    */
   private long copyGapOf(Seen seen, boolean mayHaveLostAParent) {
-    boolean isAdopted = mayHaveLostAParent && seen.copyRows.equals(Set.of(CopyRow.CHUNK));
+    boolean isAdopted = mayHaveLostAParent && seen.isUnfinishedSplit();
     return isAdopted || seen.copyRows.contains(CopyRow.TORN)
         ? deadlinesBelowMillis
         : seen.copiedDeadlinesBelowMillis;

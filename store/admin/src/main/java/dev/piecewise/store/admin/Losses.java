@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -157,6 +158,10 @@ final class Losses {
     boolean isBoundByItsNo() {
       return !serving && source.isPresent();
     }
+
+    Damaged withoutSource() {
+      return new Damaged(shard, slots, Optional.empty(), serving);
+    }
   }
 
   /** Has a shard's leader turn its yes into a no, and returns whether that is committed. */
@@ -224,8 +229,8 @@ final class Losses {
    * @param unlisted is given the ids that the list has no room for, some at a time
    */
   void list(List<SurvivingReplicas> groups, Consumer<List<String>> unlisted) {
-    var kept = new HashMap<Damaged, Kept>();
-    damagedAmong(groups).forEach(shard -> kept.put(shard, keptBy(shard)));
+    List<Damaged> damaged = damagedAmong(groups);
+    Map<Damaged, Kept> kept = keptBy(damaged);
     long leastStamp = kept.values().stream().mapToLong(Kept::forgottenBelow).min().orElseThrow();
     var search = new Search(kept, unlisted);
     long forgottenBelow = 0;
@@ -259,8 +264,8 @@ final class Losses {
     search.dropWhatNeverCommitted();
     search.found.values().stream().filter(told::add).forEach(listener::atRisk);
     fence = fence.and(coverage.surviving());
-    boolean anyLacksRows = kept.keySet().stream().anyMatch(it -> it.source().isEmpty());
-    for (Damaged shard : damagedAmong(groups)) {
+    boolean anyLacksRows = damaged.stream().anyMatch(it -> it.source().isEmpty());
+    for (Damaged shard : kept.keySet()) {
       fence =
           fence.and(
               coverage.neededFor(
@@ -291,8 +296,8 @@ final class Losses {
       if (told.add(unknown)) {
         listener.unknown(unknown);
       }
-      listed.add(shard);
     }
+    listed.addAll(damaged);
   }
 
   private static Stream<Transaction> transactionsIn(LocalWrites writes, int shard) {
@@ -463,7 +468,22 @@ final class Losses {
     }
   }
 
-  private Kept keptBy(Damaged shard) {
+  /** A child that goes on from an unfinished split deletes the votes that it has copied. */
+  private Map<Damaged, Kept> keptBy(List<Damaged> damaged) {
+    var kept = new LinkedHashMap<Damaged, Kept>();
+    var coverage = new HistoryCoverage(0);
+    for (Damaged shard : damaged) {
+      Kept own = keptBy(shard, coverage);
+      if (coverage.isUnfinishedSplit(shard.shard())) {
+        kept.put(shard.withoutSource(), new Kept(0, Set.of(), Set.of(), new HashSet<>()));
+      } else {
+        kept.put(shard, own);
+      }
+    }
+    return kept;
+  }
+
+  private Kept keptBy(Damaged shard, HistoryCoverage coverage) {
     var votes = new HashSet<AttemptId>();
     var tail = new LogTail();
     Consumer<Sign> reader =
@@ -486,7 +506,7 @@ final class Losses {
                         collected,
                         reader,
                         tail,
-                        new HistoryCoverage(0)))
+                        coverage))
             .orElse(0L);
     votes.removeAll(tail.refused());
     return new Kept(forgottenBelow, collected, votes, tail.inDoubt());

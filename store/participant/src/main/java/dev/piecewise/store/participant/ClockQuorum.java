@@ -54,8 +54,8 @@ final class ClockQuorum {
     return readingsOfRound().count() >= majority();
   }
 
-  boolean hasAll() {
-    return hasMajority() && readings.size() == polled.size();
+  long latestOfRound() {
+    return readingsOfRound().mapToLong(ClockPoll.Reading::millis).max().orElseThrow();
   }
 
   long reachedMillis() {

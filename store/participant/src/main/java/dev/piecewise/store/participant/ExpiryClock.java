@@ -3,13 +3,17 @@ package dev.piecewise.store.participant;
 import dev.piecewise.machine.Context;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
- * Tells whether a key's time has passed, by the {@link ClockQuorum}. The leader's own clock only
- * says when to ask, and a request waits for the answer.
+ * Tells whether a key's time has passed, by the {@link ClockQuorum}. Single clocks only say when to
+ * ask, and a request waits for the answer.
  */
 final class ExpiryClock {
   private record Question(PendingRequest request, long atMillis) {}
+
+  /** Wall clocks and elapsed time are each read in whole milliseconds. */
+  private static final long ROUNDING_MILLIS = 2;
 
   private final ClockQuorum clocks;
 
@@ -19,19 +23,24 @@ final class ExpiryClock {
   /** Those for which that round's readings may be too old. */
   private final List<Question> unpolled = new ArrayList<>();
 
+  /** In elapsed time. */
+  private long roundBeganMillis;
+
   /** Whether the round began after the last tick, so that the clocks have had no time for it. */
   private boolean isRoundNew;
 
-  private boolean hasHeard;
+  private boolean isRoundAnswered = true;
 
-  /** Whether all clocks have had their say, or their time for it. One alone may be slow. */
-  private boolean hasHeardAll;
+  /** No right clock is further ahead of elapsed time. It is empty until a round is answered. */
+  private OptionalLong mostOffsetMillis = OptionalLong.empty();
 
   /** A majority has shown this time, and no majority has since shown an earlier one. */
   private long reachedMillis = Long.MIN_VALUE;
 
-  /** When that was heard, in elapsed time. */
+  /** When that was heard, in elapsed time, and for how long it had been asked for. */
   private long heardAtMillis;
+
+  private long roundTripMillis;
 
   ExpiryClock(ClockQuorum clocks) {
     this.clocks = clocks;
@@ -41,14 +50,24 @@ final class ExpiryClock {
     return atMillis < reachedMillis;
   }
 
-  /** The majority's time as it must be by now. It is only for what can be taken back. */
+  /**
+   * The majority's time as it must be by now, which is its own clock's if that can be right. It is
+   * only for what can be taken back.
+   */
   long estimate(Context context) {
-    return hasHeard ? reachedMillis + context.elapsedMillis() - heardAtMillis : Long.MIN_VALUE;
+    if (reachedMillis == Long.MIN_VALUE) {
+      return Long.MIN_VALUE;
+    }
+    long least = reachedMillis + context.elapsedMillis() - heardAtMillis;
+    long own = context.clockMillis();
+    return own >= least && own <= least + roundTripMillis + ROUNDING_MILLIS ? own : least;
   }
 
-  /** Its own clock may be behind, so it also goes by the others' last word. */
+  /** Its own clock may be behind, but some clock of any majority is not. */
   boolean mayHavePassed(long atMillis, Context context) {
-    return !hasHeardAll || atMillis < context.clockMillis() || atMillis < estimate(context);
+    return mostOffsetMillis.isEmpty()
+        || atMillis < context.clockMillis()
+        || atMillis < context.elapsedMillis() + mostOffsetMillis.getAsLong();
   }
 
   boolean hasQuestions() {
@@ -66,11 +85,13 @@ final class ExpiryClock {
 
   /** A round lasts until its questions are answered, so it ends however slow the links are. */
   void poll(Context context) {
-    if (polled.isEmpty() && !unpolled.isEmpty()) {
+    if (polled.isEmpty() && (isRoundAnswered || !unpolled.isEmpty())) {
       polled.addAll(unpolled);
       unpolled.clear();
       clocks.beginRound();
+      roundBeganMillis = context.elapsedMillis();
       isRoundNew = true;
+      isRoundAnswered = false;
     }
     clocks.poll(context);
     hear(context);
@@ -78,12 +99,16 @@ final class ExpiryClock {
 
   /** The first majority to answer may have the slow clock, so it takes no time back by itself. */
   void hear(Context context) {
-    hasHeardAll |= clocks.hasAll();
+    if (!isRoundAnswered && clocks.hasMajorityOfRound()) {
+      isRoundAnswered = true;
+      mostOffsetMillis =
+          OptionalLong.of(clocks.latestOfRound() - roundBeganMillis + ROUNDING_MILLIS);
+    }
     if (clocks.hasMajority()
         && (clocks.reachedMillis() > reachedMillis || !clocks.mayHavePassed(reachedMillis - 1))) {
-      hasHeard = true;
       reachedMillis = clocks.reachedMillis();
       heardAtMillis = context.elapsedMillis();
+      roundTripMillis = heardAtMillis - roundBeganMillis;
     }
   }
 
@@ -103,12 +128,11 @@ final class ExpiryClock {
    * last tick. Their keys are not overdue yet.
    */
   List<PendingRequest> takeUnanswered() {
-    boolean mayYetBeAnswered = isRoundNew && !polled.isEmpty();
+    boolean mayYetBeAnswered = isRoundNew;
     isRoundNew = false;
     if (mayYetBeAnswered || !clocks.hasMajorityOfRound()) {
       return List.of();
     }
-    hasHeardAll = hasHeard;
     List<PendingRequest> requests = polled.stream().map(Question::request).toList();
     polled.clear();
     return requests;

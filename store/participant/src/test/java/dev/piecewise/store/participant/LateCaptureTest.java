@@ -6,6 +6,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Expiry;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpResult;
+import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.time.Duration;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A hold falls due at each moment between a leader's polls of the clocks, which are all right. */
+/** A hold falls due at each moment between a leader's polls of the clocks. */
 class LateCaptureTest {
   private static final Bytes BALANCE = Bytes.of("b");
   private static final Bytes HOLD = Bytes.of("{b}hold");
@@ -27,18 +28,32 @@ class LateCaptureTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 40, 200})
   void aCaptureThatIsSentAfterItsTimeIsDeclined(int linkMillis) {
-    assertThat(dues().filter(due -> isCaptured(linkMillis, due, due + 1))).isEmpty();
+    assertThat(dues().filter(due -> isCaptured(linkMillis, 0, due, due + 1))).isEmpty();
+  }
+
+  /** B2098. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 40, 100})
+  void alsoByALeaderWhoseClockIsBehind(int linkMillis) {
+    assertThat(dues().filter(due -> isCaptured(linkMillis, 3_600_000, due, due + 1))).isEmpty();
+  }
+
+  @Test
+  void aScanListsAKeyJustUntilItsTime() {
+    assertThat(dues())
+        .allMatch(due -> isListed(due, due - 70))
+        .noneMatch(due -> isListed(due, due + 1));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {2, 40, 200})
-  void oneThatArrivesBeforeItCommits(int linkMillis) {
-    assertThat(dues()).allMatch(due -> isCaptured(linkMillis, due, due - 2L * linkMillis));
+  void aCaptureThatArrivesInTimeCommits(int linkMillis) {
+    assertThat(dues()).allMatch(due -> isCaptured(linkMillis, 0, due, due - 2L * linkMillis));
   }
 
   /** The capture first waits for the end of an earlier hold of that name, beside the new one. */
   @Test
-  void soIsOneWhoseHoldIsMadeAgainWhileItWaits() {
+  void aHoldThatIsMadeAgainWhileACaptureWaitsIsJudgedAnew() {
     var store = storeWithLinksOf(2);
     store.transact(store.cut(Optional.empty(), holdUntil(1_000)), _ -> {});
     store.simulation.runFor(Duration.ofMillis(900));
@@ -75,10 +90,21 @@ class LateCaptureTest {
     return LongStream.range(2_000, 2_300);
   }
 
-  /** It also demands that the hold gives back just what was not captured. */
-  private static boolean isCaptured(int linkMillis, long dueMillis, long sentMillis) {
-    var store = storeWithLinksOf(linkMillis);
+  private static boolean isListed(long dueMillis, long sentMillis) {
+    var store = storeWithLinksOf(40);
     store.transact(store.cut(Optional.empty(), holdUntil(dueMillis)), _ -> {});
+    store.simulation.runFor(Duration.ofMillis(sentMillis));
+    store.beginScan(0, 10);
+    store.simulation.runFor(Duration.ofSeconds(1));
+    return ((Shard.Keys) store.otherReplies.getLast()).keys().contains(HOLD);
+  }
+
+  /** It also demands that the hold gives back just what was not captured. */
+  private static boolean isCaptured(
+      int linkMillis, long leaderBehindMillis, long dueMillis, long sentMillis) {
+    var store = storeWithLinksOf(linkMillis);
+    store.simulation.followersAheadMillis = leaderBehindMillis;
+    store.transact(store.cut(Optional.empty(), holdUntil(dueMillis + leaderBehindMillis)), _ -> {});
     store.simulation.runFor(Duration.ofMillis(sentMillis));
 
     var votes = new ArrayList<Vote>();

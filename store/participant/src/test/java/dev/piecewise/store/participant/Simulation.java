@@ -72,6 +72,9 @@ final class Simulation {
   /** Of every wall clock. Timers do not notice. */
   long clocksAheadMillis;
 
+  /** Of the followers' clocks, beyond that. */
+  long followersAheadMillis;
+
   /** Is shown each message as it is sent, with its sender. */
   BiConsumer<Ref<?>, Object> onlooker = (_, _) -> {};
 
@@ -195,7 +198,7 @@ final class Simulation {
         after(local ? HOP_MICROS : pace.link(random), () -> host.machine.receive(message, host));
       } else if (message instanceof ClockPoll.Request(var leader, long tag)) {
         // Followers are not simulated, and this is all that a leader asks of their participants.
-        var reading = new ClockPoll.Reading(to.node(), clockMillis(), tag);
+        var reading = new ClockPoll.Reading(to.node(), clockMillis() + followersAheadMillis, tag);
         after(pace.link(random) + pace.link(random), () -> send(leader, reading));
       }
     }

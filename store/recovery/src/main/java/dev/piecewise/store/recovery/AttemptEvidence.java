@@ -32,7 +32,7 @@ public record AttemptEvidence(
   public static final String FROM_IDS = "66";
 
   /** The key at which a reading begins that leaves the ids out. */
-  public static final String FROM_VOTES = "73";
+  public static final String FROM_VOTES = "6d";
 
   /**
    * What a page shows of how far back the shard's commit history goes.

@@ -323,6 +323,21 @@ class LossesTest {
         .containsExactly(new SlotRange(20, 29));
   }
 
+  /** B2078. A child that adopts such a copy deletes its attempts, and applies none of them. */
+  @Test
+  void theVotesInAnUnfinishedSplitAreNotKept() {
+    show(0, 5, Kind.OUTCOME, List.of(0, 10));
+    show(1, 5, Kind.YES, List.of(0, 10));
+    histories.put(1, copy(0, CopyRow.CHUNK, CopyRow.OWNERSHIP));
+    list();
+    assertThat(atRisk).isEmpty();
+
+    histories.put(1, copy(0, CopyRow.CHUNK));
+    list();
+
+    assertThat(atRisk).extracting(Transaction::lostOn).containsExactly(List.of(1));
+  }
+
   @Test
   void aFenceThatSurvivesAnywhereIsRaisedAgain() {
     var earlier = IdFence.closing(List.of(new IdFence.Closed(new SlotRange(0, 19), 5)));
