@@ -3,6 +3,7 @@ package dev.piecewise.runtime.disk;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.PackedChanges;
+import java.io.IOException;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -12,7 +13,7 @@ import org.rocksdb.RocksDBException;
  */
 final class BulkLoad {
   interface Ingester {
-    void ingest(IncomingFile file) throws RocksDBException;
+    void ingest(IncomingFile file) throws RocksDBException, IOException;
   }
 
   private final String owner;

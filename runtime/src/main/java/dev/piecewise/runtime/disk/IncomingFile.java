@@ -99,6 +99,13 @@ final class IncomingFile implements AutoCloseable {
     }
   }
 
+  /** It rests on the disk from its first block on, so this comes as late as can be. */
+  void verify() throws IOException {
+    for (String file : finished) {
+      TableFileBlocks.verify(Path.of(file));
+    }
+  }
+
   void ingest() throws RocksDBException {
     try (var moving = new IngestExternalFileOptions().setMoveFiles(true)) {
       families.database.ingestExternalFile(family, finished, moving);

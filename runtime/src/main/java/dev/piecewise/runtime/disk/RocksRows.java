@@ -5,6 +5,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Encoder;
 import dev.piecewise.runtime.codec.PackedChanges;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -124,10 +125,16 @@ final class RocksRows {
   }
 
   /** As {@link RocksStore#adopt}, before any other use. */
-  void adopt(Path sorted) throws RocksDBException {
+  void adopt(Path sorted) throws RocksDBException, IOException {
     ColumnFamilyHandle family = shared.families.findOrMake(owner);
     try (var copying = new IngestExternalFileOptions()) {
       shared.families.database.ingestExternalFile(family, List.of(sorted.toString()), copying);
+    }
+    // The copy is verified, and after it was summed, so no damage falls between the two.
+    for (var level : shared.families.database.getColumnFamilyMetaData(family).levels()) {
+      for (var copy : level.files()) {
+        TableFileBlocks.verify(RocksFiles.pathOf(copy));
+      }
     }
     filter.onAdopted(family);
   }
@@ -285,8 +292,9 @@ final class RocksRows {
   }
 
   /** The file is durable at once, so the writes before it have to be. */
-  private void ingest(IncomingFile file) throws RocksDBException {
+  private void ingest(IncomingFile file) throws RocksDBException, IOException {
     shared.families.flush(List.of(family()));
+    file.verify();
     synchronized (spilling) {
       filter.onIngesting();
       cache.onIngesting();

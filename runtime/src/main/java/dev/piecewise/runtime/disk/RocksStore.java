@@ -179,7 +179,11 @@ public final class RocksStore implements DiskStore {
         .toList();
   }
 
-  /** Makes a copy of a {@link RowSorter}'s file the first rows of an unused disk, durably. */
+  /**
+   * Makes a copy of a {@link RowSorter}'s file the first rows of an unused disk, durably.
+   *
+   * @throws UncheckedIOException if the file is damaged. The store must then be erased
+   */
   public void adopt(String owner, Path sorted) {
     if (owners.containsKey(owner) || columnFamilies.find(owner) != null) {
       throw new IllegalStateException("the disk of " + owner + " has been used");
@@ -190,7 +194,8 @@ public final class RocksStore implements DiskStore {
       owners.put(owner, rows);
       vouchForManifest();
     } catch (RocksDBException e) {
-      throw failure(e);
+      throw new UncheckedIOException(
+          new IOException("cannot take in " + sorted + ": " + e.getMessage(), e));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,27 +1,16 @@
 package dev.piecewise.runtime.disk;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Encoder;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -29,14 +18,11 @@ import org.rocksdb.SstFileWriter;
 
 /**
  * Turns rows that come in any order into files that a {@link RocksStore} can {@linkplain
- * RocksStore#adopt adopt} as they are, one for each of some <em>bins</em>. Rows wait on disk, so
- * sorting a bin takes 16 bytes of heap for each of its rows. Thread-safe.
+ * RocksStore#adopt adopt} as they are, one for each of some <em>bins</em>. Rows wait in {@link
+ * ScratchFile}s, so sorting a bin takes 16 bytes of heap for each of its rows. Thread-safe.
  */
 public final class RowSorter {
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int BUFFER_BYTES = 16 << 10;
-  private static final ValueLayout.OfInt LENGTH =
-      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
   /** Two rows of one bin have the same key. */
   public static final class RepeatedKey extends RuntimeException {
@@ -51,32 +37,38 @@ public final class RowSorter {
     }
   }
 
+  private interface Taker<E extends Exception> {
+    void take(ScratchFile.Row row) throws E;
+  }
+
   private final Path folder;
   private final Codec codec;
-  private final Object[] locks;
+  private final ScratchFile[] unsorted;
 
   /** The folder is for scratch, and is the caller's to erase. */
   public RowSorter(Path folder, int bins, Codec codec) throws IOException {
     DurableFiles.create(folder);
     this.folder = folder;
     this.codec = codec;
-    locks = Stream.generate(Object::new).limit(bins).toArray();
+    unsorted =
+        IntStream.range(0, bins)
+            .mapToObj(bin -> new ScratchFile(folder.resolve(bin + ".rows")))
+            .toArray(ScratchFile[]::new);
   }
 
   /** One thread's way in. Its rows count once it is closed. */
   public final class Chute implements AutoCloseable {
     private final Encoder encoder = codec.newEncoder();
-    private final ByteBuffer[] buffers = new ByteBuffer[locks.length];
+    private final ByteBuffer[] buffers = new ByteBuffer[unsorted.length];
 
     public void add(int bin, Bytes key, Object value) {
       int length = encoder.encode(value);
-      int needed = HEADER_BYTES + key.length() + length;
+      int needed = ScratchFile.bytesOf(key.length(), length);
       empty(bin, needed);
       if (buffers[bin] == null || buffers[bin].capacity() < needed) {
         buffers[bin] = ByteBuffer.allocate(Math.max(needed, BUFFER_BYTES));
       }
-      buffers[bin].putInt(key.length()).putInt(length);
-      buffers[bin].put(key.unwrap()).put(encoder.array(), 0, length);
+      ScratchFile.put(buffers[bin], key.unwrap(), encoder.array(), length);
     }
 
     /** Writes a buffer out unless it has so much room. */
@@ -85,15 +77,7 @@ public final class RowSorter {
       if (buffer == null || buffer.remaining() >= room) {
         return;
       }
-      synchronized (locks[bin]) {
-        try (var file = FileChannel.open(unsorted(bin), CREATE, APPEND)) {
-          for (buffer.flip(); buffer.hasRemaining(); ) {
-            file.write(buffer);
-          }
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
-      }
+      unsorted[bin].append(buffer);
       buffers[bin] = buffer.capacity() > BUFFER_BYTES ? null : buffer.clear();
     }
 
@@ -113,90 +97,74 @@ public final class RowSorter {
   public Path sort(int bin) throws IOException {
     RocksStore.loadLibrary(folder.toAbsolutePath());
     Path sorted = folder.resolve(bin + ".sorted");
-    try (var file = FileChannel.open(unsorted(bin));
-        var arena = Arena.ofConfined();
-        var tuning =
-            new RocksOptions(new RocksStore.Settings(1 << 20, 1 << 20, Duration.ZERO, ""));
+    try (var tuning = TableFileBlocks.newOptions();
         var options = new Options(tuning.database, tuning.familyOf(""));
         var environment = new EnvOptions();
         var writer = new SstFileWriter(environment, options)) {
-      MemorySegment rows = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
       writer.open(sorted.toString());
-      byte[] previous = null;
-      for (var places = inOrder(rows).iterator(); places.hasNext(); ) {
-        long row = places.nextLong();
-        byte[] key = keyAt(rows, row);
-        if (Arrays.equals(key, previous)) {
-          throw new RepeatedKey(key);
-        }
-        int length = rows.get(LENGTH, row + Integer.BYTES);
-        writer.put(key, bytesAt(rows, row + HEADER_BYTES + key.length, length));
-        previous = key;
-      }
+      takeInOrder(unsorted[bin], row -> writer.put(row.key(), row.value()));
       writer.finish();
     } catch (RocksDBException e) {
       throw new IOException(e.getMessage(), e);
     }
-    Files.delete(unsorted(bin));
+    unsorted[bin].delete();
     return sorted;
   }
 
-  /** In place of {@link #sort}: gives a bin's values, if it has any, in the order of their keys. */
+  /**
+   * In place of {@link #sort}: gives a bin's values, if it has any, in the order of their keys.
+   * Only its return shows that none was left out.
+   */
   public void drain(int bin, Consumer<Object> values) throws IOException {
-    if (Files.notExists(unsorted(bin))) {
-      return;
+    if (unsorted[bin].rows() > 0) {
+      takeInOrder(unsorted[bin], row -> values.accept(codec.decode(row.value())));
+      unsorted[bin].delete();
     }
-    try (var file = FileChannel.open(unsorted(bin));
-        var arena = Arena.ofConfined()) {
-      MemorySegment rows = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
-      for (var places = inOrder(rows).iterator(); places.hasNext(); ) {
-        long row = places.nextLong();
-        int length = rows.get(LENGTH, row + Integer.BYTES);
-        values.accept(codec.decode(bytesAt(rows, after(rows, row) - length, length)));
+  }
+
+  /** A sort can take minutes, so each row is verified again when it is taken, as is the order. */
+  private static <E extends Exception> void takeInOrder(ScratchFile file, Taker<E> taker)
+      throws IOException, E {
+    try (var arena = Arena.ofConfined()) {
+      ScratchFile.Mapped rows = file.map(arena);
+      byte[] previous = null;
+      for (long place : placesInOrder(file, rows)) {
+        ScratchFile.Row row = rows.read(place);
+        int order = Arrays.compareUnsigned(previous, row.key());
+        if (order == 0) {
+          throw new RepeatedKey(row.key());
+        }
+        file.require(order < 0);
+        taker.take(row);
+        previous = row.key();
       }
     }
-    Files.delete(unsorted(bin));
   }
 
   /** By the first eight bytes of each key, and only then, if need be, by the rest. */
-  private static LongArrayList inOrder(MemorySegment rows) {
-    int count = 0;
-    for (long row = 0; row < rows.byteSize(); row = after(rows, row)) {
-      count = Math.incrementExact(count);
-    }
+  private static long[] placesInOrder(ScratchFile file, ScratchFile.Mapped rows) {
+    int count = Math.toIntExact(file.rows());
     var heads = new long[count];
     var places = new long[count];
+    long place = 0;
     for (int i = 0; i < count; i++) {
-      places[i] = i == 0 ? 0 : after(rows, places[i - 1]);
-      byte[] head = Arrays.copyOf(keyAt(rows, places[i]), Long.BYTES);
+      ScratchFile.Row row = rows.read(place);
+      places[i] = place;
+      place = row.next();
+      byte[] head = Arrays.copyOf(row.key(), Long.BYTES);
       heads[i] = ByteBuffer.wrap(head).getLong() ^ Long.MIN_VALUE;
     }
     LongArrays.radixSort(heads, places);
     for (int from = 0, to = 1; from < count; to++) {
       if (to == count || heads[to] != heads[from]) {
         LongArrays.quickSort(
-            places, from, to, (a, b) -> Arrays.compareUnsigned(keyAt(rows, a), keyAt(rows, b)));
+            places,
+            from,
+            to,
+            (a, b) -> Arrays.compareUnsigned(rows.unverifiedKey(a), rows.unverifiedKey(b)));
         from = to;
       }
     }
-    return LongArrayList.wrap(places);
-  }
-
-  private static long after(MemorySegment rows, long row) {
-    return row + HEADER_BYTES + rows.get(LENGTH, row) + rows.get(LENGTH, row + Integer.BYTES);
-  }
-
-  private static byte[] keyAt(MemorySegment rows, long row) {
-    return bytesAt(rows, row + HEADER_BYTES, rows.get(LENGTH, row));
-  }
-
-  private static byte[] bytesAt(MemorySegment rows, long at, int length) {
-    var bytes = new byte[length];
-    MemorySegment.copy(rows, ValueLayout.JAVA_BYTE, at, bytes, 0, length);
-    return bytes;
-  }
-
-  private Path unsorted(int bin) {
-    return folder.resolve(bin + ".rows");
+    return places;
   }
 }

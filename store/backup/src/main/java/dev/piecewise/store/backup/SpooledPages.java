@@ -1,22 +1,15 @@
 package dev.piecewise.store.backup;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Encoder;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import dev.piecewise.runtime.disk.ScratchFile;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Spliterator;
 import java.util.Spliterators;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.StreamSupport;
 
@@ -32,7 +25,7 @@ final class SpooledPages<P> implements Iterator<P> {
   private final Encoder encoder;
 
   /** By their first slots. */
-  private final NavigableSet<Integer> chains = new TreeSet<>();
+  private final NavigableMap<Integer, ScratchFile> chains = new TreeMap<>();
 
   private long offset;
 
@@ -45,14 +38,10 @@ final class SpooledPages<P> implements Iterator<P> {
   }
 
   void append(int chain, P page) {
-    chains.add(chain);
     int length = encoder.encode(page);
-    try (var out = new DataOutputStream(Files.newOutputStream(fileOf(chain), CREATE, APPEND))) {
-      out.writeInt(length);
-      out.write(encoder.array(), 0, length);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    chains
+        .computeIfAbsent(chain, _ -> new ScratchFile(folder.resolve(name + "-" + chain)))
+        .append(encoder.array(), length);
   }
 
   /** Reads the pages back as their rows, one page at a time. */
@@ -70,30 +59,13 @@ final class SpooledPages<P> implements Iterator<P> {
 
   @Override
   public P next() {
-    Path path = fileOf(chains.getFirst());
-    try {
-      byte[] page = readPage(path);
-      if (offset == Files.size(path)) {
-        Files.delete(fileOf(chains.removeFirst()));
-        offset = 0;
-      }
-      return type.cast(codec.decode(page));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    ScratchFile file = chains.firstEntry().getValue();
+    ScratchFile.Row page = file.read(offset);
+    offset = page.next();
+    if (offset == file.size()) {
+      chains.pollFirstEntry().getValue().delete();
+      offset = 0;
     }
-  }
-
-  private byte[] readPage(Path path) throws IOException {
-    try (var file = new RandomAccessFile(path.toFile(), "r")) {
-      file.seek(offset);
-      var page = new byte[file.readInt()];
-      file.readFully(page);
-      offset = file.getFilePointer();
-      return page;
-    }
-  }
-
-  private Path fileOf(int chain) {
-    return folder.resolve(name + "-" + chain);
+    return type.cast(codec.decode(page.value()));
   }
 }

@@ -35,6 +35,7 @@ import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.table.TableReplica;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -211,7 +212,7 @@ public final class StoreNode implements AutoCloseable {
         }
       }
       CompletableFuture.anyOf(failed, founder.node.syncPrepared()).join();
-    } catch (CompletionException failure) {
+    } catch (CompletionException | UncheckedIOException failure) {
       Throwable fault = DiskFault.behind(failure).orElseThrow(() -> failure);
       throw new StartRefused(
           "Cannot found a node in "
