@@ -47,7 +47,7 @@ final class ColumnFamilies implements AutoCloseable {
       }
       // A file that it could not read is often reported as an invalid argument.
       throw new IOException(e.getMessage(), e);
-    } catch (IOException e) {
+    } catch (IOException | DamagedDisk e) {
       options.close();
       throw e;
     }
@@ -76,10 +76,12 @@ final class ColumnFamilies implements AutoCloseable {
     for (int i = 0; i < names.size(); i++) {
       byOwner.put(names.get(i), handles.get(i));
     }
-    try {
+    // Opening has begun a new manifest, whose torn end could not be told from damage.
+    try (var syncedEnd = new SyncedEnd(folder)) {
+      RocksFiles.vouchForManifest(folder, syncedEnd);
       findOrMake(FORMAT);
       findOrMake(CLAIM + claim);
-    } catch (RocksDBException e) {
+    } catch (RocksDBException | IOException | DamagedDisk e) {
       database.close();
       throw e;
     }

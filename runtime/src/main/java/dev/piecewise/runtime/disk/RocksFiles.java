@@ -2,6 +2,9 @@ package dev.piecewise.runtime.disk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -28,7 +32,11 @@ import org.rocksdb.SstFileMetaData;
  * and leaves out the first two.
  */
 final class RocksFiles {
+  /** A copy of the last manifest whose end was cut off, as it was. */
+  static final String TORN_MANIFEST = "torn-manifest";
+
   private static final int MANIFEST_BLOCK_BYTES = 32 << 10;
+  private static final int SECTOR_BYTES = 512;
 
   /** A checksum (4), a length (2) and a kind (1). The checksum covers the kind and what follows. */
   private static final int RECORD_HEADER_BYTES = 7;
@@ -45,9 +53,80 @@ final class RocksFiles {
     try (Stream<Path> files = Files.list(folder)) {
       if (Files.exists(folder.resolve("CURRENT"))
           || files.anyMatch(file -> file.toString().endsWith(".sst"))) {
+        cutOffTornEnd(folder);
         verifyManifest(folder, Files::newInputStream);
       }
     }
+  }
+
+  /**
+   * A power cut may leave any sector of what was not synced blank. Nothing that was acknowledged
+   * depends on records beyond the synced end, so the manifest ends at the first of them that is
+   * torn so. If that was a compaction's, and synced after all, then RocksDB misses the files that
+   * it replaced.
+   */
+  private static void cutOffTornEnd(Path folder) throws IOException {
+    var syncedEnd = new SyncedEnd(folder);
+    syncedEnd.read();
+    Path manifest = currentManifest(folder, Files::newInputStream);
+    try (var file = FileChannel.open(manifest, READ, WRITE)) {
+      long end = syncedEnd.in(sequenceOf(manifest)).orElse(file.size());
+      while (end < file.size()) {
+        long blockAt = end / MANIFEST_BLOCK_BYTES * MANIFEST_BLOCK_BYTES;
+        byte[] block = blockAt(blockAt, file);
+        int good = mendUpToATear(block, (int) (end - blockAt), file, blockAt);
+        end = blockAt + good;
+        if (good < block.length) {
+          if (hasBlankSector(block, good)) {
+            Path copy = folder.resolve(TORN_MANIFEST);
+            DurableFiles.force(Files.copy(manifest, copy, REPLACE_EXISTING));
+            DurableFiles.force(folder);
+            file.truncate(end).force(true);
+          }
+          return;
+        }
+      }
+    } catch (NoSuchFileException e) {
+      throw DamagedDisk.inTable(manifest + " is missing", e);
+    } catch (IOException e) {
+      throw BadSectors.naming(manifest, e);
+    }
+  }
+
+  /** Returns where a block's good records end. One flipped bit is no tear, and is put right. */
+  private static int mendUpToATear(byte[] block, int from, FileChannel file, long blockAt)
+      throws IOException {
+    int end = from;
+    for (; end + RECORD_HEADER_BYTES <= block.length; end = endOfRecord(block, end)) {
+      boolean isGood = isGoodRecord(block, end);
+      if (!(isGood || mendOneBit(block, end)) || block[kindAt(end)] == 0) {
+        return end;
+      } else if (!isGood) {
+        Channels.newOutputStream(file.position(blockAt + end))
+            .write(block, end, endOfRecord(block, end) - end);
+        file.force(false);
+      }
+    }
+    return end + RECORD_HEADER_BYTES > MANIFEST_BLOCK_BYTES ? block.length : end;
+  }
+
+  /** Whether a sector that a record lies in has only zeros, from the record's start on. */
+  private static boolean hasBlankSector(byte[] block, int start) {
+    int end =
+        start + RECORD_HEADER_BYTES > block.length
+            ? block.length
+            : Math.min(block.length, endOfRecord(block, start));
+    for (int from = start, to; from < end; from = to) {
+      to = Math.min(block.length, (from / SECTOR_BYTES + 1) * SECTOR_BYTES);
+      if (IntStream.range(from, to).allMatch(at -> block[at] == 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static byte[] blockAt(long position, FileChannel manifest) throws IOException {
+    return Channels.newInputStream(manifest.position(position)).readNBytes(MANIFEST_BLOCK_BYTES);
   }
 
   /** Records that the whole records which the manifest now has are synced. */
@@ -56,9 +135,7 @@ final class RocksFiles {
     try (var file = FileChannel.open(manifest)) {
       // A compaction may be adding a record, or have failed to.
       long lastBlock = file.size() / MANIFEST_BLOCK_BYTES * MANIFEST_BLOCK_BYTES;
-      byte[] block =
-          Channels.newInputStream(file.position(lastBlock)).readNBytes(MANIFEST_BLOCK_BYTES);
-      long end = lastBlock + endOfWholeRecords(block);
+      long end = lastBlock + endOfWholeRecords(blockAt(lastBlock, file));
       file.force(false);
       syncedEnd.renew(sequenceOf(manifest), end);
     } catch (NoSuchFileException e) {
@@ -117,7 +194,7 @@ final class RocksFiles {
       for (int at = 0; at < bytes.length; at += MANIFEST_BLOCK_BYTES) {
         byte[] block =
             Arrays.copyOfRange(bytes, at, Math.min(bytes.length, at + MANIFEST_BLOCK_BYTES));
-        while (mendOneBit(block)) {
+        while (mendOneBit(block, firstBadRecord(block))) {
           System.arraycopy(block, 0, bytes, at, block.length);
           mended = true;
         }
@@ -128,9 +205,8 @@ final class RocksFiles {
     }
   }
 
-  /** Returns false if no record is bad, or if no single bit makes the first bad one good. */
-  private static boolean mendOneBit(byte[] block) {
-    int start = firstBadRecord(block);
+  /** Returns false if the start is -1, or if no single bit makes the bad record there good. */
+  private static boolean mendOneBit(byte[] block, int start) {
     int end = start < 0 ? start : Math.min(block.length, endOfRecord(block, start));
     for (int bit = start * Byte.SIZE; bit < end * Byte.SIZE; bit++) {
       byte mask = (byte) (1 << (bit % Byte.SIZE));

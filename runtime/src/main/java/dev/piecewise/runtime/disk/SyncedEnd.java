@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 
 /**
@@ -50,6 +51,11 @@ final class SyncedEnd implements AutoCloseable {
   /** Whether something was synced after the place up to which a file has been read. */
   boolean isBeyond(long ofFile, long end) {
     return sequence > ofFile || (sequence == ofFile && offset > end);
+  }
+
+  /** Empty unless that is the very file of which it speaks. */
+  OptionalLong in(long ofFile) {
+    return sequence == ofFile ? OptionalLong.of(offset) : OptionalLong.empty();
   }
 
   /** The file must be synced so far, or a torn record would pass for damage. */
