@@ -1,6 +1,8 @@
 package dev.piecewise.store.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piecewise.runtime.codec.Json;
@@ -10,8 +12,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -86,7 +90,7 @@ final class StoredReport {
 
   /** Every run of which any of the nodes has a report, oldest first. */
   static List<Run> readAll(Survivors survivors) {
-    var pages = new TreeMap<String, String>();
+    var copies = new ArrayList<Page>();
     for (int node : survivors.ids()) {
       if (survivors.cluster().versions().get(node).release().newest() < FIRST_VERSION) {
         continue;
@@ -94,23 +98,45 @@ final class StoredReport {
       for (Page page = after("", node, survivors);
           page.name() != null;
           page = after(page.name(), node, survivors)) {
-        pages.put(page.name(), page.base64());
+        copies.add(page);
       }
     }
+    return runsIn(copies);
+  }
+
+  /** From every node's copy of each page. */
+  static List<Run> runsIn(List<Page> copies) {
+    var pages = copies.stream().collect(groupingBy(Page::name, TreeMap::new, toList()));
     var runs = new TreeMap<Long, List<String>>();
     pages.forEach(
-        (name, base64) -> {
+        (name, ofPage) -> {
           List<String> run =
               runs.computeIfAbsent(
                   HexFormat.fromHexDigitsToLong(name, 0, 16), _ -> new ArrayList<>());
           if (HexFormat.fromHexDigits(name, 17, name.length()) != run.size()) {
             throw new Exit(Exit.FAILED, "a part of the list is only on nodes that do not answer.");
           }
-          run.add(base64);
+          run.add(contentsOf(name, ofPage));
         });
     return runs.entrySet().stream()
         .map(it -> new Run(Instant.ofEpochMilli(it.getKey()).toString(), linesIn(it.getValue())))
         .toList();
+  }
+
+  /** A page of release 0.2.0 has no checksum, so there only the other copies show damage. */
+  private static String contentsOf(String name, List<Page> copies) {
+    List<String> whole = copies.stream().map(Page::base64).filter(Objects::nonNull).toList();
+    return whole.stream()
+        .filter(it -> 2 * Collections.frequency(whole, it) > whole.size())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new Exit(
+                    Exit.FAILED,
+                    ("a part of the list is damaged, and no node that answers has a copy that is"
+                            + " known to be good. Start the other nodes, or move the files"
+                            + " recoveries/%s-* out of the data folders to list the other runs.")
+                        .formatted(name.substring(0, 16))));
   }
 
   private static Page after(String name, int node, Survivors survivors) {

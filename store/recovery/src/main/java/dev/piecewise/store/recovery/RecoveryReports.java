@@ -1,5 +1,7 @@
 package dev.piecewise.store.recovery;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.piecewise.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,10 +12,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
 /**
- * Keeps the reports of {@code recover} in a node's folder, as one file for each page. Both requests
- * are answered with a {@link Page}.
+ * Keeps the reports of {@code recover} in a node's folder, as one file for each page. Its name is
+ * the page's and a checksum, which release 0.2.0 left out. Both requests are answered with a {@link
+ * Page}.
  *
  * <pre>
  * PIECEWISE REPORTS PUT name base64
@@ -22,8 +26,9 @@ import java.util.stream.Stream;
  */
 public record RecoveryReports(Path dataFolder) {
   private static final String NAME = "[0-9a-f]{16}-[0-9a-f]{8}";
+  private static final int NAME_LENGTH = 16 + 1 + 8;
 
-  /** Its name is null if there is no further page. */
+  /** Its name is null if there is no further page, and its contents are if they are damaged. */
   public record Page(String name, String base64) {}
 
   /**
@@ -36,8 +41,8 @@ public record RecoveryReports(Path dataFolder) {
     try {
       if (words.size() == 3 && words.getFirst().equals("PUT") && words.get(1).matches(NAME)) {
         DurableFiles.create(folder);
-        DurableFiles.replace(
-            folder.resolve(words.get(1)), Base64.getDecoder().decode(words.get(2)));
+        byte[] contents = Base64.getDecoder().decode(words.get(2));
+        DurableFiles.replace(folder.resolve(fileNameOf(words.get(1), contents)), contents);
         return new Page(words.get(1), "");
       }
       RecoveryAdmin.require(
@@ -47,17 +52,27 @@ public record RecoveryReports(Path dataFolder) {
         return new Page(null, "");
       }
       byte[] contents = Files.readAllBytes(folder.resolve(next.get()));
-      return new Page(next.get(), Base64.getEncoder().encodeToString(contents));
+      String name = next.get().substring(0, NAME_LENGTH);
+      boolean isWhole = next.get().equals(name) || next.get().equals(fileNameOf(name, contents));
+      return new Page(name, isWhole ? Base64.getEncoder().encodeToString(contents) : null);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  private static String fileNameOf(String name, byte[] contents) {
+    var checksum = new CRC32C();
+    checksum.update(name.getBytes(US_ASCII));
+    checksum.update(contents);
+    return "%s-%08x".formatted(name, checksum.getValue());
   }
 
   private static Optional<String> firstAfter(String previous, Path folder) throws IOException {
     try (Stream<Path> files = Files.isDirectory(folder) ? Files.list(folder) : Stream.empty()) {
       return files
           .map(file -> file.getFileName().toString())
-          .filter(name -> name.matches(NAME) && name.compareTo(previous) > 0)
+          .filter(name -> name.matches(NAME + "(-[0-9a-f]{8})?"))
+          .filter(name -> name.substring(0, NAME_LENGTH).compareTo(previous) > 0)
           .min(Comparator.naturalOrder());
     }
   }
