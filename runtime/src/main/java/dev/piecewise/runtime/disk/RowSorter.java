@@ -69,6 +69,8 @@ public final class RowSorter {
         buffers[bin] = ByteBuffer.allocate(Math.max(needed, BUFFER_BYTES));
       }
       ScratchFile.put(buffers[bin], key.unwrap(), encoder.array(), length);
+      // A large row fills its buffer, and must not stay in memory for each of many bins.
+      empty(bin, 1);
     }
 
     /** Writes a buffer out unless it has so much room. */

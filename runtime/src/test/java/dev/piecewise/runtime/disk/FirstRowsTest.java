@@ -56,6 +56,16 @@ class FirstRowsTest {
     }
   }
 
+  /** B2123. */
+  @Test
+  void aLargeRowDoesNotWaitInMemory() throws IOException {
+    try (var chute = new RowSorter(folder, 1, CODEC).newChute()) {
+      chute.add(0, Bytes.of("key"), "x".repeat(1 << 20));
+
+      assertThat(DurableFiles.size(folder)).isGreaterThan(1 << 20);
+    }
+  }
+
   /** A table file ends with the version of its layout, and then eight bytes of magic. */
   @Test
   void adoptedAndFlushedFilesHaveTheLayoutOfTheFirstRelease() throws IOException {

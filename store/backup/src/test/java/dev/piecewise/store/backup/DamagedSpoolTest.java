@@ -74,7 +74,7 @@ class DamagedSpoolTest {
     assertThat(pages).toIterable().containsExactly(BALANCE, KEY);
   }
 
-  /** The change is too large to stay in its buffer once another follows. */
+  /** The changes are too large to stay in a buffer. */
   private static BackupSpool fill(BackupWriter writer) throws IOException {
     BackupSpool spool = writer.newSpool(List.of(0));
     long cursor = ScanCursors.of(KEY);
