@@ -2,7 +2,7 @@
 
 **Found by** looking for the mistake of B2043 elsewhere, and shown by a test that flips a bit in the file of a running copy.
 
-**Cause.** An `IncomingFile` rests on the disk while up to 64 MiB arrive, and was then ingested unverified. The replica counted as repaired, and every start and scrub passed, though a block of it could not be read.
+**Cause.** An `IncomingFile` rests on the disk while up to 64 MiB arrive, and was then ingested unverified. In the test, the scan for the filter of keys then met the damage, which costs the replica all that it has copied. By the code, without room for a filter every start and scrub would pass, as in B2043.
 
 **Fix.** `TableFileBlocks` verifies it just before it is ingested. Damage is a failed write and no `DamagedDisk`: the node starts again and deletes the file, and the table keeps what it had.
 A `DamagedDisk` that names no table file would set the tables of all replicas aside.
