@@ -71,7 +71,7 @@ public final class ScratchFile {
     buffer.flip();
     for (int at = 0; at < buffer.limit(); rows++) {
       int length = bytesOf(buffer.getInt(at + KEY_LENGTH_AT), buffer.getInt(at + VALUE_LENGTH_AT));
-      buffer.putInt(at, checksum(size + at, buffer.array(), at, length));
+      buffer.putInt(at, checksum(size + at, buffer.array(), buffer.arrayOffset() + at, length));
       longestRow = Math.max(longestRow, length);
       at += length;
     }
