@@ -43,7 +43,10 @@ record DatedId(Optional<Instant> created, Instant deadline) {
   }
 
   /** Whether the cluster would still have the outcome, however early a copy had committed. */
-  boolean isSurelyRetained(Instant now, Duration retention) {
-    return created.filter(it -> now.plus(CLOCK_SKEW).isBefore(it.plus(retention))).isPresent();
+  boolean isSurelyRetained(Instant now, ClusterIdentity cluster) {
+    return !deadline.isBefore(cluster.forgottenBelow())
+        && created
+            .filter(it -> now.plus(CLOCK_SKEW).isBefore(it.plus(cluster.retention())))
+            .isPresent();
   }
 }

@@ -137,7 +137,7 @@ public final class PiecewiseClient implements AutoCloseable {
    * @throws IllegalArgumentException if any of its text has half of a surrogate pair
    */
   public Outcome commit(Transaction transaction) {
-    Duration retention = nodes.cluster().retention();
+    ClusterIdentity cluster = nodes.cluster();
     Optional<DatedId> dates = DatedId.parse(transaction.id());
     var words = new ArrayList<>(List.of(transaction.id()));
     transaction.ops().forEach(words::addAll);
@@ -152,7 +152,7 @@ public final class PiecewiseClient implements AutoCloseable {
     }
     return switch (codeOf(answer.error())) {
       case "EXPIRED" ->
-          dates.filter(id -> id.isSurelyRetained(Instant.now(), retention)).isPresent()
+          dates.filter(id -> id.isSurelyRetained(Instant.now(), cluster)).isPresent()
               ? new Outcome.Expired()
               : new Outcome.Uncertain();
       case "UNCERTAIN" -> new Outcome.Uncertain();

@@ -17,6 +17,12 @@ class DatedIdTest {
     return DatedId.parse(DatedId.create("{a}0f", NOW, lifetime)).orElseThrow();
   }
 
+  /** Its retention time is an hour. */
+  private static ClusterIdentity clusterWith(String fields) {
+    return ClusterIdentity.in(
+        "{\"founding\":{\"id\":\"1\",\"retention_seconds\":3600" + fields + "}}");
+  }
+
   @Test
   void aNewIdSaysWhenItWasCreated() {
     assertThat(lasting(HOUR)).isEqualTo(new DatedId(Optional.of(NOW), NOW.plus(HOUR)));
@@ -28,13 +34,24 @@ class DatedIdTest {
   @Test
   void anOutcomeIsSurelyKeptForTheRetentionTimeFromTheCreationLessTheSkewOfTwoClocks() {
     DatedId id = lasting(ofMinutes(50));
-    assertThat(id.isSurelyRetained(NOW.plus(ofMinutes(57)), HOUR)).isTrue();
-    assertThat(id.isSurelyRetained(NOW.plus(ofMinutes(58)), HOUR)).isFalse();
+    assertThat(id.isSurelyRetained(NOW.plus(ofMinutes(57)), clusterWith(""))).isTrue();
+    assertThat(id.isSurelyRetained(NOW.plus(ofMinutes(58)), clusterWith(""))).isFalse();
+  }
+
+  /** B2015. */
+  @Test
+  void theRetentionTimeDoesNotCoverWhatWasForgottenBeforeARestore() {
+    Instant forgotten = NOW.plus(ofMinutes(1));
+    ClusterIdentity restored =
+        clusterWith(",\"forgotten_below_millis\":" + (forgotten.toEpochMilli() + 1));
+    Instant later = NOW.plus(ofMinutes(5));
+    assertThat(lasting(ofMinutes(1)).isSurelyRetained(later, restored)).isFalse();
+    assertThat(lasting(ofMinutes(1).plusMillis(1)).isSurelyRetained(later, restored)).isTrue();
   }
 
   @Test
   void anIdOfUnknownAgeMayBeForgottenAtItsDeadline() {
     DatedId id = DatedId.parse(UUID.randomUUID() + "@" + NOW.toEpochMilli()).orElseThrow();
-    assertThat(id.isSurelyRetained(NOW, HOUR)).isFalse();
+    assertThat(id.isSurelyRetained(NOW, clusterWith(""))).isFalse();
   }
 }

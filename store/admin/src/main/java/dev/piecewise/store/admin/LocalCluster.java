@@ -2,6 +2,7 @@ package dev.piecewise.store.admin;
 
 import dev.piecewise.store.admin.Status.Health;
 import dev.piecewise.store.backup.KeySource;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.node.Address;
 import dev.piecewise.store.node.BulkLoader;
 import dev.piecewise.store.node.ClusterConfig;
@@ -117,7 +118,10 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
         throw new Exit(
             Exit.BAD_INPUT, folder.path() + " holds a cluster already: restore to a new folder.");
       }
-      ClusterConfig fresh = shape.applyTo(Optional.empty());
+      ClusterConfig drawn = shape.applyTo(Optional.empty());
+      ClusterConfig fresh =
+          drawn.foundedAs(
+              drawn.founding().forgettingBelow(backup.expiredBelowMillis(SlotRange.ALL)));
       var cluster =
           new LocalCluster(
               folder, fresh.named(ClusterFolder.RESTORED + fresh.name()), Tenure.UNTIL_STOPPED);

@@ -66,6 +66,7 @@ public final class BulkLoader implements AutoCloseable {
   private final Map<Integer, Path> tables = new ConcurrentHashMap<>();
   private String digest;
   private List<String> guards;
+  private long expiredBelowMillis;
 
   private BulkLoader(Path scratch, FileChannel lock) {
     this.scratch = scratch;
@@ -119,6 +120,7 @@ public final class BulkLoader implements AutoCloseable {
       throws IOException {
     digest = source.digest();
     guards = source.guards();
+    expiredBelowMillis = source.expiredBelowMillis(SlotRange.ALL);
     ShardMap map = config.shardMap();
     int[] shardOfSlot =
         IntStream.range(0, Slots.COUNT)
@@ -216,6 +218,11 @@ public final class BulkLoader implements AutoCloseable {
    */
   Topology withGuards(Topology founding) {
     return founding.withFoundingGuards(guards);
+  }
+
+  /** What a founder proposes. It is of all shards, and so the same on every founder. */
+  ClusterIdentity withForgottenIds(ClusterIdentity drawn) {
+    return drawn.forgettingBelow(expiredBelowMillis);
   }
 
   private static boolean isWanted(SlotRange slots, int[] shardOfSlot) {

@@ -53,7 +53,7 @@ sealed interface ClusterBinding {
               + ZoneLayout.LONGEST
               + "}(?:/|$))("
               + ZoneLayout.PATTERN
-              + "))?(?:/copysets-([35]))?");
+              + "))?(?:/copysets-([35]))?(?:/forgotten-([1-9][0-9]{0,12}))?");
 
   String suffix();
 
@@ -66,7 +66,10 @@ sealed interface ClusterBinding {
         + clusterIdentity.retentionSeconds()
         + "s"
         + (clusterIdentity.zones().isEmpty() ? "" : "/zones-" + clusterIdentity.zones())
-        + (clusterIdentity.copysets() == 0 ? "" : "/copysets-" + clusterIdentity.copysets());
+        + (clusterIdentity.copysets() == 0 ? "" : "/copysets-" + clusterIdentity.copysets())
+        + (clusterIdentity.forgottenBelowMillis() == 0
+            ? ""
+            : "/forgotten-" + clusterIdentity.forgottenBelowMillis());
   }
 
   /**
@@ -91,7 +94,8 @@ sealed interface ClusterBinding {
             parts.group(2),
             Integer.parseInt(parts.group(3)),
             parts.group(4),
-            parts.group(5) == null ? 0 : Integer.parseInt(parts.group(5)));
+            parts.group(5) == null ? 0 : Integer.parseInt(parts.group(5)),
+            parts.group(6) == null ? 0 : Long.parseLong(parts.group(6)));
     return Optional.of(
         parts.group(1).equals("prepared")
             ? new Prepared(clusterIdentity, details)

@@ -276,9 +276,7 @@ public final class ClusterBootstrap {
       DurableFiles.replace(file, drawn.id().getBytes(ISO_8859_1));
     }
     String first = Files.readString(file, ISO_8859_1);
-    return first.matches("[0-9a-f]{16}")
-        ? new ClusterIdentity(first, drawn.retentionSeconds(), drawn.zones(), drawn.copysets())
-        : drawn;
+    return first.matches("[0-9a-f]{16}") ? drawn.withId(first) : drawn;
   }
 
   /** A mistake in the client address should not come to light only after a long wait. */

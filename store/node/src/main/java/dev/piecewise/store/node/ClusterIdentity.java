@@ -1,6 +1,7 @@
 package dev.piecewise.store.node;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.piecewise.store.backup.KeySource;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Objects;
@@ -13,13 +14,20 @@ import java.util.Objects;
  * @param zones see {@link ZoneLayout}
  * @param copysets the number of replicas, if the shards were dealt to {@link Copysets}. With 0 they
  *     have three, and were dealt as by {@link InitialPlacement}
+ * @param forgottenBelowMillis a dated id with an earlier deadline may have committed, and been
+ *     forgotten, before the backup that the cluster was restored from. The retention time does not
+ *     cover it, since the backup's may have been shorter. It is 0 if there is no such id
  */
 public record ClusterIdentity(
     String id,
     int retentionSeconds,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) String zones,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int copysets) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int copysets,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long forgottenBelowMillis) {
   private static final int DEFAULT_RETENTION_SECONDS = 3_600;
+
+  /** The date of an id has 13 digits. */
+  private static final long LAST_DATE = 9_999_999_999_999L;
 
   public ClusterIdentity {
     ClusterConfig.require(
@@ -28,6 +36,9 @@ public record ClusterIdentity(
     ClusterConfig.require(
         copysets == 0 || copysets == 3 || copysets == 5,
         "a founding's copysets must be left as they were written");
+    ClusterConfig.require(
+        forgottenBelowMillis >= 0 && forgottenBelowMillis <= LAST_DATE,
+        "a founding's forgotten_below_millis must be left as it was written");
     zones = Objects.requireNonNullElse(zones, ZoneLayout.NONE);
     ClusterConfig.require(
         zones.equals(ZoneLayout.NONE)
@@ -36,7 +47,7 @@ public record ClusterIdentity(
   }
 
   public ClusterIdentity(String id, int retentionSeconds) {
-    this(id, retentionSeconds, ZoneLayout.NONE, 0);
+    this(id, retentionSeconds, ZoneLayout.NONE, 0, 0);
   }
 
   int replicas() {
@@ -46,7 +57,11 @@ public record ClusterIdentity(
   /** A founding with a new id, and the settings and zones of a description. */
   public static ClusterIdentity draw(ClusterConfig config) {
     return new ClusterIdentity(
-        randomId(), retentionSecondsOf(config.tuning()), config.foundingZones(), config.copysets());
+        randomId(),
+        retentionSecondsOf(config.tuning()),
+        config.foundingZones(),
+        config.copysets(),
+        0);
   }
 
   /** A founding with a new id, the settings that are asked for, and no zones. */
@@ -62,7 +77,19 @@ public record ClusterIdentity(
 
   /** The same settings with a new id. */
   ClusterIdentity redrawn() {
-    return new ClusterIdentity(randomId(), retentionSeconds, zones, copysets);
+    return withId(randomId());
+  }
+
+  public ClusterIdentity withId(String other) {
+    return new ClusterIdentity(other, retentionSeconds, zones, copysets, forgottenBelowMillis);
+  }
+
+  /**
+   * The same for a cluster that is founded with a source's {@link KeySource#expiredBelowMillis}.
+   */
+  public ClusterIdentity forgettingBelow(long expiredBelowMillis) {
+    long forgottenBelow = Math.clamp(expiredBelowMillis, 0, LAST_DATE);
+    return new ClusterIdentity(id, retentionSeconds, zones, copysets, forgottenBelow);
   }
 
   private static String randomId() {

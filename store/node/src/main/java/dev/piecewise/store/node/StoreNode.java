@@ -225,7 +225,10 @@ public final class StoreNode implements AutoCloseable {
     }
     // The nonce comes last, so that a folder that was left half made founds nothing.
     if (config.founding() == null && config.founders().contains(id)) {
-      var prepared = new ClusterBinding.Prepared(ClusterIdentity.draw(config), "");
+      ClusterIdentity drawn = ClusterIdentity.draw(config);
+      var prepared =
+          new ClusterBinding.Prepared(
+              cargo.map(it -> it.withForgottenIds(drawn)).orElse(drawn), "");
       try {
         FolderOwnership.transfer(folder, id, config.layout(), config.layout() + prepared.suffix());
       } catch (IOException failure) {

@@ -132,6 +132,22 @@ class BootstrapRulesTest {
         .contains("nodes [0] have folders from another founding");
   }
 
+  /** B2015. A folder and the witnesses have only the text. */
+  @Test
+  void theFoundingKeepsWhatItsBackupHadForgotten() {
+    var member = new ClusterConfig.Member(Address.parse("a:1"), Address.parse("a:2"), false);
+    var config = new ClusterConfig("books", 2, List.of(member), null);
+    List<ClusterBinding> folders =
+        NODES.stream()
+            .map(node -> new Prepared(prepared('c', node).proposal().forgettingBelow(77), ""))
+            .map(
+                it -> ClusterBinding.parse(config, config.layout() + it.suffix(), "").orElseThrow())
+            .toList();
+
+    Bound bound = ((Accept) decide(0, folders, EVERYONE)).bound();
+    assertThat(bound.founding().forgottenBelowMillis()).isEqualTo(77);
+  }
+
   @Test
   void foundersWithDifferentRetentionTimesFoundNothing() {
     var longer = new Prepared(new ClusterIdentity("f".repeat(16), 61), "");

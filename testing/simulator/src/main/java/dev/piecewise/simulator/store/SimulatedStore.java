@@ -95,10 +95,7 @@ public final class SimulatedStore {
                 IntStream.rangeClosed(1, WITNESSES)
                     .mapToObj(it -> new Address("127.0.0.3", it))
                     .toList());
-    ClusterIdentity drawn = ClusterIdentity.draw(described);
-    return described.foundedAs(
-        new ClusterIdentity(
-            "0123456789abcdef", drawn.retentionSeconds(), drawn.zones(), drawn.copysets()));
+    return described.foundedAs(ClusterIdentity.draw(described).withId("0123456789abcdef"));
   }
 
   /**
