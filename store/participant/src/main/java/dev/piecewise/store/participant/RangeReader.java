@@ -4,6 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.shard.KeyRanges;
+import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ final class RangeReader {
     FINDING_THE_CURSOR,
     READING_THE_INDEX,
     READING_THE_KEYS,
+    CHOOSING_THE_CURSOR,
     DONE
   }
 
@@ -44,8 +46,11 @@ final class RangeReader {
 
   Table.Query nextQuery(long leadership) {
     long id = ReadPurpose.SCAN.id();
-    if (stage == Stage.FINDING_THE_CURSOR) {
-      long place = KeyRanges.scanCursorOf(prefix, scan.cursor());
+    if (stage == Stage.FINDING_THE_CURSOR || stage == Stage.CHOOSING_THE_CURSOR) {
+      long place =
+          stage == Stage.FINDING_THE_CURSOR
+              ? KeyRanges.scanCursorOf(prefix, scan.cursor())
+              : ScanCursors.of(passed);
       return new Table.Scan(
           leadership,
           id,
@@ -67,6 +72,7 @@ final class RangeReader {
           case FINDING_THE_CURSOR -> takeCursor(rows);
           case READING_THE_INDEX -> takeEntries(rows);
           case READING_THE_KEYS -> takeKeys(rows, isShown);
+          case CHOOSING_THE_CURSOR -> chooseCursor(rows);
           case DONE -> throw new UnexpectedInput("a query is answered once");
         };
   }
@@ -78,18 +84,12 @@ final class RangeReader {
   }
 
   private Stage takeCursor(List<Disk.Row> rows) {
-    passed =
-        rows.stream()
-            .map(row -> RowKeys.keyIn(row.key()))
-            .filter(
-                key ->
-                    KeyRanges.contains(prefix, key) && KeyRanges.cursorAfter(key) == scan.cursor())
-            .findFirst()
-            .orElse(null);
-    if (passed == null) {
+    List<Bytes> named = KeyRanges.namedBy(scan.cursor(), keysOfTheRangeIn(rows));
+    if (named.size() != 1) {
       next = KeyRanges.LOST;
       return Stage.DONE;
     }
+    passed = named.getFirst();
     return Stage.READING_THE_INDEX;
   }
 
@@ -114,9 +114,22 @@ final class RangeReader {
         keys.add(RowKeys.keyIn(row.key()));
       }
     }
-    if (hasMore) {
-      next = KeyRanges.cursorAfter(RowKeys.keyIn(rows.getLast().key()));
+    if (!hasMore) {
+      return Stage.DONE;
     }
+    passed = RowKeys.keyIn(rows.getLast().key());
+    return Stage.CHOOSING_THE_CURSOR;
+  }
+
+  private Stage chooseCursor(List<Disk.Row> rows) {
+    next = KeyRanges.cursorAfter(passed, keysOfTheRangeIn(rows));
     return Stage.DONE;
+  }
+
+  private List<Bytes> keysOfTheRangeIn(List<Disk.Row> rows) {
+    return rows.stream()
+        .map(row -> RowKeys.keyIn(row.key()))
+        .filter(key -> KeyRanges.contains(prefix, key))
+        .toList();
   }
 }

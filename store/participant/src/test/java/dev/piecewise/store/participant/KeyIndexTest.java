@@ -18,6 +18,12 @@ import org.junit.jupiter.api.Test;
 /** Scans of ranges, on tables that began without an index. */
 class KeyIndexTest {
   private static final Bytes PREFIX = Bytes.of("line:{a}:");
+  private static final Bytes ALICE = Bytes.of("line:{alice}:");
+
+  /** These two have the same first cursor. */
+  private static final Bytes LESSER = alice("2823a166ec9e5");
+
+  private static final Bytes GREATER = alice("6758046703eff");
 
   private final List<Bytes> lines =
       IntStream.range(0, 3_000).mapToObj(it -> Bytes.of("line:{a}:" + it)).sorted().toList();
@@ -62,11 +68,41 @@ class KeyIndexTest {
         .isEqualTo(lines.subList(0, 3));
   }
 
+  /** B2045. */
+  @Test
+  void twoKeysWithOneCursorAreEachListedOnce() {
+    assertThat(KeyRanges.cursorAfter(LESSER)).isEqualTo(KeyRanges.cursorAfter(GREATER));
+    List<Bytes> keys = List.of(alice("1"), LESSER, alice("5"), GREATER, alice("9"));
+    keys.forEach(key -> store.run(new Op.Set(key, key)));
+
+    for (int limit = 1; limit <= keys.size(); limit++) {
+      assertThat(walk(ALICE, limit)).as("pages of %d", limit).isEqualTo(keys);
+    }
+  }
+
+  @Test
+  void aCursorThatAnotherKeyHasComeToShareIsLost() {
+    List.of(GREATER, alice("9")).forEach(key -> store.run(new Op.Set(key, key)));
+    long cursor = store.scanRange(ALICE, KeyRanges.START, 1).next();
+    store.run(new Op.Set(LESSER, LESSER));
+
+    assertThat(store.scanRange(ALICE, cursor, 1).next()).isEqualTo(KeyRanges.LOST);
+    assertThat(walk(ALICE, 1)).containsExactly(LESSER, GREATER, alice("9"));
+  }
+
+  private static Bytes alice(String rest) {
+    return ALICE.concat(Bytes.of(rest));
+  }
+
   private List<Bytes> walk(int limit) {
+    return walk(PREFIX, limit);
+  }
+
+  private List<Bytes> walk(Bytes prefix, int limit) {
     var keys = new ArrayList<Bytes>();
     long cursor = KeyRanges.START;
     do {
-      Shard.Keys page = store.scanRange(PREFIX, cursor, limit);
+      Shard.Keys page = store.scanRange(prefix, cursor, limit);
       keys.addAll(page.keys());
       cursor = page.next();
     } while (cursor != KeyRanges.START && keys.size() < 2 * lines.size());

@@ -3,6 +3,8 @@ package dev.piecewise.store.contracts.shard;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Sha256;
 import dev.piecewise.store.contracts.ops.Slots;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Scans of the keys that begin with a prefix, in key order. The prefix holds a whole hash tag, so
@@ -10,8 +12,9 @@ import dev.piecewise.store.contracts.ops.Slots;
  *
  * <p>A scan's place is a hash of the last key that it passed. That is one number which means the
  * same on any node, and a shard finds the key from it, since its rows are in the order of {@link
- * ScanCursors}. A cursor that names no key which the shard remembers is answered with {@link
- * #LOST}.
+ * ScanCursors}. Two keys can have one hash, so each has several, and a page ends with one that no
+ * other key of the range has. A cursor is answered with {@link #LOST} unless it names just one key
+ * that the shard remembers.
  */
 public final class KeyRanges {
   /** The cursor before the first key, and after the last. */
@@ -46,10 +49,30 @@ public final class KeyRanges {
     return key.length() >= prefix.length() && key.slice(0, prefix.length()).equals(prefix);
   }
 
+  /** The cursors that name a key, the preferred one first. All lead to its {@link ScanCursors}. */
+  public static List<Long> cursorsAfter(Bytes key) {
+    Bytes hash = Bytes.wrap(Sha256.of(key.unwrap(), key.length()));
+    long place = Integer.toUnsignedLong((int) ScanCursors.of(key));
+    return IntStream.of(8, 12, 16, 20, 24)
+        .mapToObj(offset -> MARK | ((hash.longAt(offset) << Integer.SIZE) & (MARK - 1)) | place)
+        .toList();
+  }
+
+  /** The cursor after a key, unless another key has it too. */
   public static long cursorAfter(Bytes key) {
-    long moreBits =
-        Bytes.wrap(Sha256.of(key.unwrap(), key.length())).longAt(Long.BYTES) << Integer.SIZE;
-    return MARK | (moreBits & (MARK - 1)) | Integer.toUnsignedLong((int) ScanCursors.of(key));
+    return cursorsAfter(key).getFirst();
+  }
+
+  /** The first of a key's cursors that names none of the others, or else {@link #LOST}. */
+  public static long cursorAfter(Bytes key, List<Bytes> among) {
+    return cursorsAfter(key).stream()
+        .filter(cursor -> namedBy(cursor, among).stream().allMatch(key::equals))
+        .findFirst()
+        .orElse(LOST);
+  }
+
+  public static List<Bytes> namedBy(long cursor, List<Bytes> among) {
+    return among.stream().filter(key -> cursorsAfter(key).contains(cursor)).toList();
   }
 
   /**

@@ -10,11 +10,13 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -97,26 +99,39 @@ final class ModelScan {
 
   private Shard.Keys pageOfRange(Shard.Scan scan, ShardContents shardContents, Context context) {
     List<Bytes> range = shardContents.keysWith(scan.prefix().orElseThrow());
-    int passed = range.stream().map(KeyRanges::cursorAfter).toList().indexOf(scan.cursor());
-    // A key that has been deleted may have been forgotten.
-    if (passed >= 0
-        && (doubtful.contains(range.get(passed))
-            || !shardContents.cell(range.get(passed)).isPresent())
-        && context.choose(List.of(GO_ON, FORGOTTEN)) != GO_ON) {
-      passed = -1;
+    int passed = -1;
+    if (!KeyRanges.asksForFirstPage(scan.cursor())) {
+      // A key that has been deleted may have been forgotten.
+      List<Bytes> named =
+          KeyRanges.namedBy(scan.cursor(), range).stream()
+              .filter(
+                  key ->
+                      (!doubtful.contains(key) && shardContents.cell(key).isPresent())
+                          || context.choose(List.of(GO_ON, FORGOTTEN)) == GO_ON)
+              .toList();
+      if (named.size() != 1) {
+        return new Shard.Keys(scan.attempt(), List.of(), KeyRanges.LOST);
+      }
+      passed = range.indexOf(named.getFirst());
     }
-    if (passed < 0 && !KeyRanges.asksForFirstPage(scan.cursor())) {
-      return new Shard.Keys(scan.attempt(), List.of(), KeyRanges.LOST);
-    }
+    Map<Long, List<Bytes>> byPlace = range.stream().collect(Collectors.groupingBy(ScanCursors::of));
     var keys = new ArrayList<Bytes>();
     for (Bytes key : range.subList(passed + 1, range.size())) {
       shown(key, shardContents, context).ifPresent(keys::add);
-      long cursor = KeyRanges.cursorAfter(key);
-      if (context.choose(List.of(GO_ON, cursor)) != GO_ON) {
+      long cursor = context.choose(endsAfter(key, byPlace.get(ScanCursors.of(key))));
+      if (cursor != GO_ON) {
         return new Shard.Keys(scan.attempt(), keys, cursor);
       }
     }
     return new Shard.Keys(scan.attempt(), keys, KeyRanges.START);
+  }
+
+  /** The shard may have forgotten some of the keys that share a cursor, and then uses that. */
+  private static List<Long> endsAfter(Bytes key, List<Bytes> atItsPlace) {
+    List<Long> cursors = KeyRanges.cursorsAfter(key);
+    var ends = new ArrayList<>(List.of(GO_ON));
+    ends.addAll(cursors.subList(0, cursors.indexOf(KeyRanges.cursorAfter(key, atItsPlace)) + 1));
+    return ends;
   }
 
   /** A key with an expiry may be overdue, and is then left out. */
