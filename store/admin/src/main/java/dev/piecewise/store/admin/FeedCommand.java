@@ -6,10 +6,13 @@ import dev.piecewise.store.backup.BackupProtocol.Call;
 import dev.piecewise.store.backup.feed.CursorExpired;
 import dev.piecewise.store.backup.feed.FeedCursor;
 import dev.piecewise.store.backup.feed.FeedProtocol;
+import dev.piecewise.store.backup.feed.FeedStart;
+import dev.piecewise.store.backup.feed.LeaderClocks;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.node.ClusterConfig;
 import dev.piecewise.store.node.LocalizedIdentities;
 import dev.piecewise.store.node.TopologyReport;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -21,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -48,7 +52,8 @@ public final class FeedCommand implements Callable<Integer> {
   @Option(
       names = "--after",
       paramLabel = "CURSOR",
-      description = "That of a line, or of a backup. Default: about the oldest that is kept.")
+      description =
+          "That of a line, or of a backup. Default: from when all shards have kept everything.")
   private String after;
 
   @Option(
@@ -68,6 +73,7 @@ public final class FeedCommand implements Callable<Integer> {
   private Duration timeout;
 
   private final long reader = new SecureRandom().nextLong();
+  private final LeaderClocks clocks = new LeaderClocks();
   private long lines;
 
   @Override
@@ -90,7 +96,7 @@ public final class FeedCommand implements Callable<Integer> {
             Backup.MOST_BYTES);
     try (var router = new BackupRouter(target, cluster, secret, Integer.MAX_VALUE);
         var out = new FeedWriter(config.identity())) {
-      read(protocol, router, out);
+      read(protocol, router, out, config.identity());
     } catch (CursorExpired expired) {
       throw new Exit(
           Exit.FAILED,
@@ -104,6 +110,9 @@ public final class FeedCommand implements Callable<Integer> {
     } catch (InterruptedException _) {
       throw new Exit(Exit.FAILED, "the feed was interrupted.");
     }
+    if (lines == 0) {
+      explain(protocol.start(), config.identity());
+    }
     // The logs also grow by what makes no line, such as declines, and the last cursor would age.
     spec.commandLine()
         .getErr()
@@ -115,6 +124,26 @@ public final class FeedCommand implements Callable<Integer> {
                 + "Go on with --after "
                 + protocol.cursor().orElseThrow().text(config.identity()));
     return Exit.HELD;
+  }
+
+  private void explain(FeedStart start, String identity) {
+    if (after != null) {
+      return;
+    }
+    PrintWriter err = spec.commandLine().getErr();
+    err.println(
+        start
+            .completeAfter()
+            .map(time -> "The feed has all that was sent after " + time + ", by the nodes' clocks.")
+            .orElse(
+                "The nodes' clocks disagree, so the feed cannot tell from when it is complete. One"
+                    + " shard's lines may begin later than another's."));
+    if (start.leftOut() > 0) {
+      err.printf(
+          "It leaves out %d earlier transactions, since not all shards have kept theirs. They"
+              + " follow the cursor %s%n",
+          start.leftOut(), start.earliest().text(identity));
+    }
   }
 
   private Optional<FeedCursor> start(ClusterConfig config) {
@@ -134,7 +163,7 @@ public final class FeedCommand implements Callable<Integer> {
                                     + " another.")));
   }
 
-  private void read(FeedProtocol protocol, BackupRouter router, FeedWriter out)
+  private void read(FeedProtocol protocol, BackupRouter router, FeedWriter out, String identity)
       throws InterruptedException {
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     try {
@@ -145,10 +174,16 @@ public final class FeedCommand implements Callable<Integer> {
           lastSent = call.number();
           var _ = replies.submit(() -> exchange(call, router));
         }
+        Backup.Reply reply = replies.take().get();
+        if (clocks.disagree()) {
+          protocol.start().distrustClocks();
+        }
         protocol.accept(
-            replies.take().get(),
+            reply,
             entry -> {
-              lines++;
+              if (lines++ == 0) {
+                explain(protocol.start(), identity);
+              }
               out.write(entry);
             });
         out.flush();
@@ -167,9 +202,13 @@ public final class FeedCommand implements Callable<Integer> {
       Thread.sleep(Collections.max(List.of(POLL, paced)));
     }
     while (true) {
+      long askedAt = elapsedMillis();
       Optional<Backup.Reply> reply =
           router.ask(reader, call.number(), call.slot(), call.query(), timeout);
       if (reply.isPresent()) {
+        if (reply.get().answer() instanceof Backup.FeedChanges changes) {
+          clocks.hear(changes.clockMillis(), askedAt, elapsedMillis());
+        }
         return reply.get();
       }
       String silence =
@@ -180,5 +219,9 @@ public final class FeedCommand implements Callable<Integer> {
       }
       spec.commandLine().getErr().println("Still waiting: " + silence);
     }
+  }
+
+  private static long elapsedMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 }

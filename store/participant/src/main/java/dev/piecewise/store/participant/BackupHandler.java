@@ -119,7 +119,7 @@ final class BackupHandler {
     } else if (reading.query() instanceof Backup.ReadEntries read) {
       answer(reading, BackupEntryReader.answer(read, rows));
     } else if (page == null) {
-      answerChanges(rows);
+      answerChanges(rows, context);
     } else {
       page.found(rows, changeLog.committedSequence());
       if (!page.isDone()) {
@@ -213,7 +213,7 @@ final class BackupHandler {
         : changeLog.acknowledged(request.subscriber());
   }
 
-  private void answerChanges(List<Disk.Row> rows) {
+  private void answerChanges(List<Disk.Row> rows, Context context) {
     if (startOf(reading).orElseThrow() != readAfter) {
       // Some of the batches may have been deleted before they were read.
       ready.add(reading);
@@ -231,17 +231,19 @@ final class BackupHandler {
     }
     var changes = new Backup.Changes(readAfter, batches, atEnd);
     answer(
-        reading, position, reading.query() instanceof Backup.ReadFeed ? forFeed(changes) : changes);
+        reading,
+        position,
+        reading.query() instanceof Backup.ReadFeed ? forFeed(changes, context) : changes);
   }
 
   /** A cursor may name a batch that this log has lost, or never had. */
-  private Backup.Answer forFeed(Backup.Changes changes) {
+  private Backup.Answer forFeed(Backup.Changes changes, Context context) {
     long last = changeLog.committedSequence();
     long previous = changes.batches().isEmpty() ? last : changes.batches().getFirst().previous();
     long undecidedFrom =
         changes.atEnd() ? changeLog.undecidedFrom() : changes.batches().getLast().undecidedFrom();
     return previous == changes.after()
-        ? new Backup.FeedChanges(changes, undecidedFrom, last)
+        ? new Backup.FeedChanges(changes, undecidedFrom, last, context.clockMillis())
         : new Backup.NotSubscribed();
   }
 

@@ -28,7 +28,7 @@ import java.util.function.Predicate;
  * <p>A batch is passed only after all that it depends on, and a transaction takes the place of its
  * first part to be passed. Its votes are then behind, and with them every commit that it had to
  * wait for, so the order is serial. Where that leaves a choice, the leaders' clocks make it, so
- * that readers agree. Nothing else rests on them.
+ * that readers agree. Nothing else rests on them, but for the {@link FeedStart}.
  *
  * <p>The other parts are looked for ahead. If every shard has gone past the attempt's stamp without
  * them, they lie before the cursor, and so does the transaction.
@@ -78,6 +78,9 @@ final class FeedMerger {
    */
   private final NavigableMap<Integer, Long> lead = new TreeMap<>();
 
+  /** With a cursor, it has no time and admits everything. */
+  final FeedStart start = new FeedStart();
+
   /** The first slots of the logs that must be read further, though they have batches waiting. */
   private final Set<Integer> awaited = new TreeSet<>();
 
@@ -117,6 +120,9 @@ final class FeedMerger {
       more = next != null && pass(next, sink);
       if (!lead.isEmpty()) {
         lead.entrySet().removeIf(it -> byShard.get(it.getKey()).place().batch() >= it.getValue());
+        if (lead.isEmpty()) {
+          start.foundEarliest(here());
+        }
       }
     }
   }
@@ -191,9 +197,13 @@ final class FeedMerger {
         attempts.remove(attempt);
       }
     }
+    long millis = log.millis();
+    boolean isNew = log.hasPassedFirstEnd();
     log.pass();
-    if (!transaction.isEmpty() && lead.isEmpty()) {
-      tell(transaction, sink);
+    if (!lead.isEmpty()) {
+      start.passedUntold(millis);
+    } else if (!transaction.isEmpty()) {
+      entryOf(transaction).filter(_ -> start.admits(millis, isNew)).ifPresent(sink);
     }
     return true;
   }
@@ -204,7 +214,7 @@ final class FeedMerger {
   }
 
   /** Leaves out the record of a decline, and a read that took locks. */
-  private void tell(List<ChangeBatch.Commit> commits, Consumer<FeedEntry> sink) {
+  private Optional<FeedEntry> entryOf(List<ChangeBatch.Commit> commits) {
     var ops = new ArrayList<Op>();
     var stamps = new ArrayList<StreamEntry.Stamp>();
     Optional<Subtransaction.IdClaim> claim = Optional.empty();
@@ -213,16 +223,18 @@ final class FeedMerger {
       stamps.addAll(commit.stamps());
       claim = claim.or(commit.part()::claim);
     }
-    if (claim.isPresent()
-        ? claim.get().outcome().declinedAt() == RecordedOutcome.COMMITTED
-        : ops.stream().anyMatch(OpEvaluator::mayWrite)) {
-      sink.accept(
-          new FeedEntry(
-              here(),
-              claim.map(Subtransaction.IdClaim::id),
-              List.copyOf(ops),
-              List.copyOf(stamps)));
-    }
+    boolean hasWritten =
+        claim.isPresent()
+            ? claim.get().outcome().declinedAt() == RecordedOutcome.COMMITTED
+            : ops.stream().anyMatch(OpEvaluator::mayWrite);
+    return hasWritten
+        ? Optional.of(
+            new FeedEntry(
+                here(),
+                claim.map(Subtransaction.IdClaim::id),
+                List.copyOf(ops),
+                List.copyOf(stamps)))
+        : Optional.empty();
   }
 
   private FeedCursor here() {

@@ -35,7 +35,7 @@ public final class FeedProtocol {
   private boolean hasBegun;
 
   /**
-   * @param after without it, the feed begins as early as it can
+   * @param after without it, the feed has a {@link FeedStart}
    * @param firstSlots those of some shards. It finds the others, but one after another
    * @param awaitsDecisions needed for {@link #hasCaughtUp}
    */
@@ -68,6 +68,11 @@ public final class FeedProtocol {
   /** Where it has come to, which may be beyond its last entry. Empty until it has a beginning. */
   public Optional<FeedCursor> cursor() {
     return merger.cursor();
+  }
+
+  /** Of a feed without a cursor. It is settled by the first entry, or once it has caught up. */
+  public FeedStart start() {
+    return merger.start;
   }
 
   /**

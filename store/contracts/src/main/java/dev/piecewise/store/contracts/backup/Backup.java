@@ -172,8 +172,10 @@ public final class Backup {
    * @param undecidedFrom an attempt with a lower stamp, if its vote is at or before the reply's
    *     position, commits here in no later batch than these
    * @param last the last batch that the shard has committed
+   * @param clockMillis what the leader's clock shows now
    */
-  public record FeedChanges(Changes changes, long undecidedFrom, long last) implements Answer {}
+  public record FeedChanges(Changes changes, long undecidedFrom, long last, long clockMillis)
+      implements Answer {}
 
   /**
    * The rows from the cursor asked for up to but not including {@code next}, in order.

@@ -1,0 +1,27 @@
+# B2021: a feed without a cursor began with a gap
+
+**Found by** an independent test. One connection paid in turn on two shards. One shard logged over 16 MiB and turned its feed off. `feed` then printed the other's 200 payments, none of the 200 between them, and no warning.
+
+**Cause.** The reader passed in silence only each log's first batch and what that depends on. That is a closed cut, but no point in time, and the logs reach back unequally: after a lapse, a full disk, or just because a quiet shard keeps its segments for longer.
+
+**Fix.** `FeedStart` notes the time of the last batch that could not be told, and `feed` prints it: the output has all that was sent later. The transactions before the first one of that time are left out.
+
+Two shards that share no transaction have nothing but clocks to compare their pasts by. So that a wrong clock hides nothing:
+
+- What is left out is a prefix of the feed's serial order. The output is still a closed cut and all that follows it, whatever clocks do. A feed from a cursor leaves nothing out.
+- Nothing is left out that committed after its shard first answered the reader.
+- `feed` says how many it left out, and gives the cursor before them.
+- Each answer carries its leader's clock. If two differ by over 250 ms beyond the round trips, nothing is left out, and `feed` says that it cannot tell from when it is complete.
+
+**What is left.** A clock that was behind, and has been put right or has lost the lead, cannot be seen. Its shard's oldest lines may then be among those that are counted and left out.
+
+| Not chosen | Why |
+|---|---|
+| Pass every batch before that time, with no more said | A clock that is behind would make a silent gap, and one that is ahead would stop the feed |
+| Only print the time | The first lines would still have gaps, with no fault at all |
+| Begin at the present | It needs no clock, but a feed without a cursor would show nothing that is kept |
+| Readers leave marks in all logs, and the next begins at the oldest common one | It needs no clock either. But a feed that is seldom read would have no mark that is old enough, and the marks of several readers would have to be thinned alike on all shards |
+
+**Cost.** A field in `FeedChanges`, and one or two lines on standard error.
+
+**Test.** `FeedStartTest`.
