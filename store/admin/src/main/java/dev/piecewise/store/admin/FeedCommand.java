@@ -117,7 +117,7 @@ public final class FeedCommand implements Callable<Integer> {
     spec.commandLine()
         .getErr()
         .println(
-            (lines == 0 && after == null
+            (lines == 0 && after == null && protocol.start().leftOut() == 0
                     ? "The feed is on, and has no transaction yet. It has none from before it was"
                         + " turned on. "
                     : "")
