@@ -96,7 +96,7 @@ public final class FeedCommand implements Callable<Integer> {
             Backup.MOST_BYTES);
     try (var router = new BackupRouter(target, cluster, secret, Integer.MAX_VALUE);
         var out = new FeedWriter(config.identity())) {
-      read(protocol, router, out, config.identity());
+      read(protocol, router, out);
     } catch (CursorExpired expired) {
       throw new Exit(
           Exit.FAILED,
@@ -109,9 +109,6 @@ public final class FeedCommand implements Callable<Integer> {
           Exit.FAILED, "cannot write the feed: " + DurableFiles.explain(failure.getCause()) + ".");
     } catch (InterruptedException _) {
       throw new Exit(Exit.FAILED, "the feed was interrupted.");
-    }
-    if (lines == 0) {
-      explain(protocol.start(), config.identity());
     }
     // The logs also grow by what makes no line, such as declines, and the last cursor would age.
     spec.commandLine()
@@ -126,7 +123,7 @@ public final class FeedCommand implements Callable<Integer> {
     return Exit.HELD;
   }
 
-  private void explain(FeedStart start, String identity) {
+  private void explain(FeedStart start, FeedWriter out) {
     if (after != null) {
       return;
     }
@@ -142,7 +139,7 @@ public final class FeedCommand implements Callable<Integer> {
       err.printf(
           "It leaves out %d earlier transactions, since not all shards have kept theirs. They"
               + " follow the cursor %s%n",
-          start.leftOut(), start.earliest().text(identity));
+          start.leftOut(), out.textOf(start.earliest()));
     }
   }
 
@@ -163,7 +160,7 @@ public final class FeedCommand implements Callable<Integer> {
                                     + " another.")));
   }
 
-  private void read(FeedProtocol protocol, BackupRouter router, FeedWriter out, String identity)
+  private void read(FeedProtocol protocol, BackupRouter router, FeedWriter out)
       throws InterruptedException {
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     try {
@@ -182,11 +179,14 @@ public final class FeedCommand implements Callable<Integer> {
             reply,
             entry -> {
               if (lines++ == 0) {
-                explain(protocol.start(), identity);
+                explain(protocol.start(), out);
               }
               out.write(entry);
             });
         out.flush();
+      }
+      if (lines == 0) {
+        explain(protocol.start(), out);
       }
     } catch (ExecutionException failure) {
       throw failure.getCause() instanceof Exit exit ? exit : new IllegalStateException(failure);

@@ -2,6 +2,7 @@ package dev.piecewise.store.admin;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.backup.feed.FeedCursor;
 import dev.piecewise.store.backup.feed.FeedEntry;
 import dev.piecewise.store.contracts.ops.Decimal;
 import dev.piecewise.store.contracts.ops.Expiry;
@@ -39,6 +40,10 @@ final class FeedWriter implements AutoCloseable {
     unchecked(() -> print(entry));
   }
 
+  String textOf(FeedCursor cursor) {
+    return cursor.text(cluster);
+  }
+
   void flush() {
     unchecked(out::flush);
   }
@@ -55,7 +60,7 @@ final class FeedWriter implements AutoCloseable {
         entry.id().stream().allMatch(JsonLines::isUtf8)
             && writes.stream().allMatch(it -> it.arguments().stream().allMatch(JsonLines::isUtf8));
     out.writeStartObject();
-    out.writeStringField("cursor", entry.cursor().text(cluster));
+    out.writeStringField("cursor", textOf(entry.cursor()));
     out.writeFieldName("id");
     if (entry.id().isPresent()) {
       print(entry.id().get(), text);
