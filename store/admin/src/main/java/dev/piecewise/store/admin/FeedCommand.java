@@ -6,10 +6,13 @@ import dev.piecewise.store.backup.BackupProtocol.Call;
 import dev.piecewise.store.backup.feed.CursorExpired;
 import dev.piecewise.store.backup.feed.FeedCursor;
 import dev.piecewise.store.backup.feed.FeedProtocol;
+import dev.piecewise.store.backup.feed.FeedStart;
+import dev.piecewise.store.backup.feed.LeaderClocks;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.node.ClusterConfig;
 import dev.piecewise.store.node.LocalizedIdentities;
 import dev.piecewise.store.node.TopologyReport;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -21,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -48,7 +52,8 @@ public final class FeedCommand implements Callable<Integer> {
   @Option(
       names = "--after",
       paramLabel = "CURSOR",
-      description = "That of a line, or of a backup. Default: about the oldest that is kept.")
+      description =
+          "That of a line, or of a backup. Default: from when all shards have kept everything.")
   private String after;
 
   @Option(
@@ -68,6 +73,7 @@ public final class FeedCommand implements Callable<Integer> {
   private Duration timeout;
 
   private final long reader = new SecureRandom().nextLong();
+  private final LeaderClocks clocks = new LeaderClocks();
   private long lines;
 
   @Override
@@ -108,13 +114,33 @@ public final class FeedCommand implements Callable<Integer> {
     spec.commandLine()
         .getErr()
         .println(
-            (lines == 0 && after == null
+            (lines == 0 && after == null && protocol.start().leftOut() == 0
                     ? "The feed is on, and has no transaction yet. It has none from before it was"
                         + " turned on. "
                     : "")
                 + "Go on with --after "
                 + protocol.cursor().orElseThrow().text(config.identity()));
     return Exit.HELD;
+  }
+
+  private void explain(FeedStart start, FeedWriter out) {
+    if (after != null) {
+      return;
+    }
+    PrintWriter err = spec.commandLine().getErr();
+    err.println(
+        start
+            .completeAfter()
+            .map(time -> "The feed has all that was sent after " + time + ", by the nodes' clocks.")
+            .orElse(
+                "The nodes' clocks disagree, so the feed cannot tell from when it is complete. One"
+                    + " shard's lines may begin later than another's."));
+    if (start.leftOut() > 0) {
+      err.printf(
+          "It leaves out %d earlier transactions, since not all shards have kept theirs. They"
+              + " follow the cursor %s%n",
+          start.leftOut(), out.textOf(start.earliest()));
+    }
   }
 
   private Optional<FeedCursor> start(ClusterConfig config) {
@@ -145,13 +171,22 @@ public final class FeedCommand implements Callable<Integer> {
           lastSent = call.number();
           var _ = replies.submit(() -> exchange(call, router));
         }
+        Backup.Reply reply = replies.take().get();
+        if (clocks.disagree()) {
+          protocol.start().distrustClocks();
+        }
         protocol.accept(
-            replies.take().get(),
+            reply,
             entry -> {
-              lines++;
+              if (lines++ == 0) {
+                explain(protocol.start(), out);
+              }
               out.write(entry);
             });
         out.flush();
+      }
+      if (lines == 0) {
+        explain(protocol.start(), out);
       }
     } catch (ExecutionException failure) {
       throw failure.getCause() instanceof Exit exit ? exit : new IllegalStateException(failure);
@@ -167,9 +202,13 @@ public final class FeedCommand implements Callable<Integer> {
       Thread.sleep(Collections.max(List.of(POLL, paced)));
     }
     while (true) {
+      long askedAt = elapsedMillis();
       Optional<Backup.Reply> reply =
           router.ask(reader, call.number(), call.slot(), call.query(), timeout);
       if (reply.isPresent()) {
+        if (reply.get().answer() instanceof Backup.FeedChanges changes) {
+          clocks.hear(changes.clockMillis(), askedAt, elapsedMillis());
+        }
         return reply.get();
       }
       String silence =
@@ -180,5 +219,9 @@ public final class FeedCommand implements Callable<Integer> {
       }
       spec.commandLine().getErr().println("Still waiting: " + silence);
     }
+  }
+
+  private static long elapsedMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 }
