@@ -13,6 +13,7 @@ import dev.piecewise.store.admin.Ports;
 import dev.piecewise.store.admin.Status;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Cluster;
+import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.identity.RunFile;
 import dev.piecewise.store.node.Address;
 import java.io.IOException;
@@ -189,6 +190,19 @@ public final class TestCluster implements AutoCloseable {
     await(
         "%s is %s on node %d".formatted(name, value, node),
         _ -> Http.get(http(node), "/metrics").metric(name) == value);
+  }
+
+  public void awaitLog(int node, String pattern) {
+    await(
+        "node %d logs %s".formatted(node, pattern),
+        _ -> Pattern.compile(pattern).matcher(log(node)).find());
+  }
+
+  /** The first outcome of a command that is safe to repeat. */
+  public Reply insist(int node, String... command) throws IOException {
+    try (var client = connect(node)) {
+      return Requests.insist(client, command);
+    }
   }
 
   /** Runs a verb on this cluster's folder. */

@@ -2,6 +2,7 @@ package dev.piecewise.cli.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.cli.Requests;
 import dev.piecewise.cli.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,7 +80,7 @@ class BeyondRedisTest {
   @Test
   void aThousandLongKeysCanBeWatchedAndWritten() throws IOException {
     List<String> keys = IntStream.range(0, 1_000).mapToObj("%01024d"::formatted).toList();
-    RawClient.Exchange transaction =
+    Requests.Exchange<String> transaction =
         () -> {
           assertThat(client.insist(command("WATCH", keys.stream()))).isEqualTo(OK);
           client.call("MULTI");

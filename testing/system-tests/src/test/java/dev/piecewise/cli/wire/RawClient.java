@@ -2,7 +2,7 @@ package dev.piecewise.cli.wire;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Requests;
 import dev.piecewise.store.client.Reply;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
@@ -11,15 +11,10 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 
 /** A client that shows replies byte for byte. Each char of a string stands for one byte. */
 final class RawClient implements AutoCloseable {
-  private static final Duration PAUSE = Duration.ofMillis(50);
-
   private final Socket socket;
   private final InputStream in;
 
@@ -110,7 +105,7 @@ final class RawClient implements AutoCloseable {
     socket.close();
   }
 
-  /** The first outcome of a command that is safe to repeat. See {@link #untilOutcome}. */
+  /** The first outcome of a command that is safe to repeat. See {@link Requests#insist}. */
   String insist(String... words) throws IOException {
     return insist(List.of(words));
   }
@@ -124,24 +119,13 @@ final class RawClient implements AutoCloseable {
     return insist(command.split(" ")).replace("\r\n", " ").strip();
   }
 
-  interface Exchange {
-    String reply() throws IOException;
+  /** The same, if no refusal comes before the node's deadline. See {@link Requests#untimed}. */
+  String untimed(List<String> words) throws IOException {
+    return Requests.untimed(() -> call(words), RawClient::asksAgain);
   }
 
-  /**
-   * Does what docs/wire.md tells a client to do: after a refusal or a doubt, it pauses and sends
-   * again. If that lasts, it returns the last such reply. It is not for tests of when a node
-   * refuses.
-   */
-  static String untilOutcome(Exchange exchange) throws IOException {
-    Instant deadline = Instant.now().plus(TestCluster.PATIENCE);
-    String reply = exchange.reply();
-    while (asksAgain(reply) && Instant.now().isBefore(deadline)) {
-      System.out.print("Sent again after " + reply);
-      LockSupport.parkNanos(PAUSE.toNanos());
-      reply = exchange.reply();
-    }
-    return reply;
+  static String untilOutcome(Requests.Exchange<String> exchange) throws IOException {
+    return Requests.insist(exchange, RawClient::asksAgain);
   }
 
   static boolean asksAgain(String reply) {

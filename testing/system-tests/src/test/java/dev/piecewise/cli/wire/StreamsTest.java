@@ -2,6 +2,7 @@ package dev.piecewise.cli.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.cli.Requests;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.client.History;
 import dev.piecewise.client.PiecewiseClient;
@@ -190,7 +191,7 @@ class StreamsTest {
   void anExecReadsABalanceWithItsEntries() throws IOException {
     call("TXN e ADD {a} 5 XADD {a}s {a} line");
     try (var client = new RawClient(cluster.port(0))) {
-      RawClient.Exchange transaction =
+      Requests.Exchange<String> transaction =
           () -> {
             for (String command :
                 List.of("MULTI", "XRANGE {a}s - +", "GET {a}", "XLEN {a}s", "XRANGE b - +")) {

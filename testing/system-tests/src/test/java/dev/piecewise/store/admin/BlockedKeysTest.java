@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import static dev.piecewise.cli.Requests.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;
@@ -26,7 +27,7 @@ class BlockedKeysTest {
         var client = cluster.connect(0)) {
       cluster.run("move", 0, "--to", "0,1,2").succeeds();
       cluster.run("move", 1, "--to", "2,3,4").succeeds();
-      assertThat(PlacementTest.insist(client, transfer(-1))).isEqualTo(COMMITTED);
+      assertThat(insist(client, transfer(-1))).isEqualTo(COMMITTED);
 
       List.of(3, 4).forEach(cluster::pause);
       assertThat(client.call(transfer(0))).matches(Reply::asksAgain);
@@ -42,7 +43,7 @@ class BlockedKeysTest {
           .contains("\"{b}t0\" on shard 0 waits for shards [1], and holds \"{b}0\"");
 
       List.of(3, 4).forEach(cluster::resume);
-      assertThat(PlacementTest.insist(client, transfer(0))).isEqualTo(COMMITTED);
+      assertThat(insist(client, transfer(0))).isEqualTo(COMMITTED);
       Scenes.assertHolds(cluster, 1, "{b}0", "-1");
       assertThat(cluster.status().blocked()).isEmpty();
     }

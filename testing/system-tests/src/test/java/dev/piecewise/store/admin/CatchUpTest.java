@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import static dev.piecewise.cli.Requests.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.Piecewise;
@@ -85,12 +86,7 @@ class CatchUpTest {
   }
 
   private static void set(Client client, String key, String value) throws IOException {
-    Instant end = Instant.now().plus(TestCluster.PATIENCE);
-    Reply reply;
-    do {
-      reply = client.call("SET", key, value);
-    } while (reply.asksAgain() && Instant.now().isBefore(end));
-    assertThat(reply).isEqualTo(OK);
+    assertThat(insist(client, "SET", key, value)).isEqualTo(OK);
   }
 
   private static Collection<String> aKeyOnEachShard(TestCluster cluster) {

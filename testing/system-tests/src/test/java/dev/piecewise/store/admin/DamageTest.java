@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import static dev.piecewise.cli.Requests.insist;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,7 +83,7 @@ class DamageTest {
       }
       try (var client = cluster.connect(1)) {
         for (int megabyte = 0; megabyte < 20; megabyte++) {
-          PlacementTest.insist(client, "SET", "large", "x".repeat(1 << 20));
+          insist(client, "SET", "large", "x".repeat(1 << 20));
         }
       }
       cluster.await("it waits", _ -> logOf(0).contains("until the disk is well"));

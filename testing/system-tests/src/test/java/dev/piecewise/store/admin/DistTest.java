@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import static dev.piecewise.cli.Requests.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.Piecewise;
@@ -76,7 +77,7 @@ class DistTest {
 
       installed.run("acl" + via(1), USER).succeeds();
       try (Client client = logIn(Ports.member(1, port, false).client())) {
-        assertThat(PlacementTest.insist(client, TRANSFER.split(" ", -1)))
+        assertThat(insist(client, TRANSFER.split(" ", -1)))
             .isEqualTo(new Reply.Status("COMMITTED"));
         assertThat(secondsUntilAnIdleClientIsProbed(port + 1)).isLessThanOrEqualTo(30);
       }
@@ -195,11 +196,10 @@ class DistTest {
   /** It sends the same transfer each time. */
   private void assertTransferredOnce(int node) throws Exception {
     try (Client client = logIn(new Address("127.0.1." + (node + 1), port))) {
-      assertThat(PlacementTest.insist(client, "GET", "cards:bob"))
+      assertThat(insist(client, "GET", "cards:bob"))
           .isEqualTo(transferred ? new Reply.Bulk("30") : new Reply.Nil());
-      assertThat(PlacementTest.insist(client, TRANSFER.split(" ", -1)))
-          .isEqualTo(new Reply.Status("COMMITTED"));
-      assertThat(PlacementTest.insist(client, "GET", "cards:bob")).isEqualTo(new Reply.Bulk("30"));
+      assertThat(insist(client, TRANSFER.split(" ", -1))).isEqualTo(new Reply.Status("COMMITTED"));
+      assertThat(insist(client, "GET", "cards:bob")).isEqualTo(new Reply.Bulk("30"));
       transferred = true;
     }
   }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import static dev.piecewise.cli.Requests.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;
@@ -106,7 +107,7 @@ class DuplicateIdTest {
         TestCluster.signal("CONT", replacement);
         await(replaced, Status::allHealthy);
         try (var client = cluster.connect(2)) {
-          assertThat(PlacementTest.insist(client, "GET", "k")).isEqualTo(new Reply.Bulk("new"));
+          assertThat(insist(client, "GET", "k")).isEqualTo(new Reply.Bulk("new"));
         }
       } finally {
         replaced.kill(List.of(0));
@@ -132,8 +133,7 @@ class DuplicateIdTest {
           await(LocalCluster.in(elsewhere), Status::allHealthy);
         }
         try (var client = cluster.connect(2)) {
-          assertThat(PlacementTest.insist(client, payment))
-              .isEqualTo(new Reply.Status("COMMITTED"));
+          assertThat(insist(client, payment)).isEqualTo(new Reply.Status("COMMITTED"));
         }
       } finally {
         LocalCluster.in(elsewhere).kill(List.of(0, 1));
@@ -149,7 +149,7 @@ class DuplicateIdTest {
 
       assertThat(recovery.succeeds().out()).contains("its latest writes may be lost");
       try (var client = cluster.connect(0)) {
-        assertThat(PlacementTest.insist(client, "GET", "bob"))
+        assertThat(insist(client, "GET", "bob"))
             .as("the payment is indeed lost")
             .isEqualTo(new Reply.Nil());
       }
@@ -180,7 +180,7 @@ class DuplicateIdTest {
 
   private static void set(TestCluster cluster, String value) throws IOException {
     try (var client = cluster.connect(1)) {
-      assertThat(PlacementTest.insist(client, "SET", "k", value)).isEqualTo(new Reply.Status("OK"));
+      assertThat(insist(client, "SET", "k", value)).isEqualTo(new Reply.Status("OK"));
     }
   }
 

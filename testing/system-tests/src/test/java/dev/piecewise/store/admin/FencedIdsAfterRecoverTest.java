@@ -1,6 +1,6 @@
 package dev.piecewise.store.admin;
 
-import static dev.piecewise.store.admin.PlacementTest.insist;
+import static dev.piecewise.cli.Requests.insist;
 import static dev.piecewise.store.admin.UncertainOutcomeTest.assertUncertain;
 import static dev.piecewise.store.admin.UncertainOutcomeTest.pay;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,6 +1,6 @@
 package dev.piecewise.store.admin;
 
-import static dev.piecewise.store.admin.PlacementTest.insist;
+import static dev.piecewise.cli.Requests.insist;
 import static dev.piecewise.store.admin.Scenes.assertNeverAnswers;
 import static dev.piecewise.store.admin.Scenes.set;
 import static org.assertj.core.api.Assertions.assertThat;

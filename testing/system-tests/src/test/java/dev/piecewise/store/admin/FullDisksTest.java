@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import static dev.piecewise.cli.Requests.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -69,19 +70,16 @@ class FullDisksTest {
       assertThat(seen.fullByMetrics()).isGreaterThanOrEqualTo(2);
       assertThat(seen.toTxn().toString()).contains("INDOUBT disk full");
       assertThat(seen.toExec().toString()).contains("EXECABORT", "disk full");
-      assertThat(PlacementTest.insist(client, "DEL", seen.spared()))
-          .isEqualTo(new Reply.Numeral(1));
+      assertThat(insist(client, "DEL", seen.spared())).isEqualTo(new Reply.Numeral(1));
       for (int key = 0; key < stored; key++) {
-        assertThat(PlacementTest.insist(client, "STRLEN", "doc:" + key))
-            .isEqualTo(new Reply.Numeral(256 << 10));
-        assertThat(PlacementTest.insist(client, "DEL", "doc:" + key))
-            .isInstanceOf(Reply.Numeral.class);
+        assertThat(insist(client, "STRLEN", "doc:" + key)).isEqualTo(new Reply.Numeral(256 << 10));
+        assertThat(insist(client, "DEL", "doc:" + key)).isInstanceOf(Reply.Numeral.class);
       }
 
       cluster.await("all have room", it -> it.nodes().stream().noneMatch(Status.Node::diskFull));
       load.awaitCommits();
       load.stopAndAudit();
-      assertThat(PlacementTest.insist(client, "GET", seen.counter())).isEqualTo(new Reply.Nil());
+      assertThat(insist(client, "GET", seen.counter())).isEqualTo(new Reply.Nil());
       assertNoneHasStopped(cluster, 3);
     }
   }
@@ -123,7 +121,7 @@ class FullDisksTest {
     try (var cluster = TestCluster.start(dir, 3, 1, "--save-every=50");
         Client client = cluster.connect(0)) {
       for (int key = 0; key < 800; key++) {
-        assertThat(PlacementTest.insist(client, "SET", "doc:" + key, document())).isEqualTo(OK);
+        assertThat(insist(client, "SET", "doc:" + key, document())).isEqualTo(OK);
       }
       cluster.kill(2);
       mount(cluster.data(2), 180 << 20);
@@ -149,7 +147,7 @@ class FullDisksTest {
     String resumed = "slots take data again";
     List<String> spare = List.of("spare:0", "spare:1", "spare:2", "spare:3", "spare:4");
     for (String key : spare) {
-      assertThat(PlacementTest.insist(client, "SET", key, "v")).isEqualTo(OK);
+      assertThat(insist(client, "SET", key, "v")).isEqualTo(OK);
     }
     for (String spared : spare) {
       fill(client, 200);

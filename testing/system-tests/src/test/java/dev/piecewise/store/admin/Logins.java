@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import static dev.piecewise.cli.Requests.insist;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piecewise.cli.TestCluster;
@@ -37,7 +38,7 @@ record Logins(TestCluster cluster) {
   /** By the node's first definite reply. */
   boolean admits(int node, String user, String password) {
     try (Client client = cluster.connect(node)) {
-      return PlacementTest.insist(client, "AUTH", user, password) instanceof Reply.Status;
+      return insist(client, "AUTH", user, password) instanceof Reply.Status;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -46,12 +47,12 @@ record Logins(TestCluster cluster) {
   Client logIn(int node, String user, String password) throws IOException {
     cluster.await("the user is known", _ -> admits(node, user, password));
     Client client = cluster.connect(node);
-    PlacementTest.insist(client, "AUTH", user, password);
+    insist(client, "AUTH", user, password);
     return client;
   }
 
   /** The first definite reply. */
   static String say(Client client, String command) throws IOException {
-    return PlacementTest.insist(client, command.split(" ", -1)).toString();
+    return insist(client, command.split(" ", -1)).toString();
   }
 }

@@ -1,6 +1,6 @@
 package dev.piecewise.store.admin;
 
-import static dev.piecewise.store.admin.PlacementTest.insist;
+import static dev.piecewise.cli.Requests.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;

@@ -2,6 +2,8 @@ package dev.piecewise.store.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.cli.Await;
+import dev.piecewise.cli.Requests;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.runtime.codec.Json;
@@ -14,7 +16,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Nodes that are run as on separate machines: each by {@code node}, from a shared file. Unless that
@@ -177,14 +179,17 @@ final class SeparateNodes implements AutoCloseable {
     return ClusterSnapshot.of(config).status();
   }
 
-  void awaitAllUp() throws Exception {
-    await(
+  /** Returns the first status that meets the condition. */
+  Status awaitStatus(String what, Predicate<Status> condition) throws Exception {
+    return withLogs(() -> Await.until(what, this::status, condition));
+  }
+
+  Status awaitAllUp() throws Exception {
+    return awaitStatus(
         "all are up",
-        () -> {
-          Status status = status();
-          return status.allHealthy()
-              && status.nodes().stream().allMatch(node -> node.state() == Life.UP);
-        });
+        status ->
+            status.allHealthy()
+                && status.nodes().stream().allMatch(node -> node.state() == Life.UP));
   }
 
   /** Runs a verb through this node. */
@@ -196,29 +201,26 @@ final class SeparateNodes implements AutoCloseable {
     return new Client(config.node(node).client().resolve(), TestCluster.PATIENCE);
   }
 
-  /** Repeats the command until it has a final reply, or time runs out. */
+  /** The first outcome of a command that is safe to repeat. */
   Reply call(int node, String... command) throws IOException {
-    Instant deadline = Instant.now().plus(TestCluster.PATIENCE);
     try (var client = connect(node)) {
-      Reply reply = client.call(command);
-      while (reply.asksAgain() && Instant.now().isBefore(deadline)) {
-        reply = client.call(command);
-      }
-      return reply;
+      return Requests.insist(client, command);
     }
   }
 
   void await(String what, Callable<Boolean> condition) throws Exception {
-    Instant deadline = Instant.now().plus(TestCluster.PATIENCE);
-    while (!condition.call()) {
-      if (Instant.now().isAfter(deadline)) {
-        var logs = new StringBuilder();
-        for (int node : running.keySet()) {
-          logs.append("\nnode ").append(node).append(":\n").append(log(node));
-        }
-        throw new AssertionError("waited in vain until " + what + logs);
+    withLogs(() -> Await.until(what, condition, holds -> holds));
+  }
+
+  private <T> T withLogs(Callable<T> wait) throws Exception {
+    try {
+      return wait.call();
+    } catch (AssertionError failure) {
+      var logs = new StringBuilder();
+      for (int node : running.keySet()) {
+        logs.append("\nnode ").append(node).append(":\n").append(log(node));
       }
-      Thread.sleep(100);
+      throw new AssertionError(failure.getMessage() + logs, failure);
     }
   }
 
