@@ -1,5 +1,6 @@
 package dev.piecewise.cli.wire;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.Requests;
@@ -8,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -67,14 +70,16 @@ class BeyondRedisTest {
 
   @Test
   void aReadWaitsForThePipelinedTransactionsBeforeIt() throws IOException {
-    var commands = new ArrayList<List<String>>();
-    IntStream.range(0, 200).forEach(id -> commands.add(words("TXN add" + id + " ADD sum 1")));
-    commands.add(words("GET sum"));
-    client.send(commands);
-    for (int id = 0; id < 200; id++) {
-      assertThat(client.reply()).isEqualTo(COMMITTED);
-    }
-    assertThat(client.reply()).isEqualTo("$3\r\n200\r\n");
+    List<String> replies =
+        pipelined(
+            attempt -> {
+              String sum = "sum" + attempt;
+              return Stream.concat(
+                  IntStream.range(0, 200).mapToObj(id -> "TXN %s:%d ADD %1$s 1".formatted(sum, id)),
+                  Stream.of("GET " + sum));
+            });
+    assertThat(replies.subList(0, 200)).containsOnly(COMMITTED);
+    assertThat(replies.getLast()).isEqualTo("$3\r\n200\r\n");
   }
 
   @Test
@@ -82,13 +87,13 @@ class BeyondRedisTest {
     List<String> keys = IntStream.range(0, 1_000).mapToObj("%01024d"::formatted).toList();
     Requests.Exchange<String> transaction =
         () -> {
-          assertThat(client.insist(command("WATCH", keys.stream()))).isEqualTo(OK);
+          assertThat(client.untimed(command("WATCH", keys.stream()))).isEqualTo(OK);
           client.call("MULTI");
           client.call(command("MSET", keys.stream().flatMap(key -> Stream.of(key, "1"))));
           return client.call("EXEC");
         };
-    assertThat(RawClient.untilOutcome(transaction)).isEqualTo("*1\r\n" + OK);
-    assertThat(elsewhere.insist(command("EXISTS", keys.stream()))).isEqualTo(":1000\r\n");
+    assertThat(Requests.untimed(transaction, RawClient::asksAgain)).isEqualTo("*1\r\n" + OK);
+    assertThat(elsewhere.untimed(command("EXISTS", keys.stream()))).isEqualTo(":1000\r\n");
   }
 
   @Test
@@ -96,37 +101,40 @@ class BeyondRedisTest {
     List<String> keys = IntStream.range(0, 14).mapToObj(key -> "large" + key).toList();
     for (List<String> half : List.of(keys.subList(0, 7), keys.subList(7, 14))) {
       assertThat(
-              client.insist(command("MSET", half.stream().flatMap(key -> Stream.of(key, LARGEST)))))
+              client.untimed(
+                  command("MSET", half.stream().flatMap(key -> Stream.of(key, LARGEST)))))
           .isEqualTo(OK);
     }
-    assertThat(client.insist("APPEND", "large0", "v")).startsWith("-ERR too large");
-    assertThat(client.insist(command("MGET", keys.stream()))).startsWith("-ERR too large");
+    assertThat(client.untimed(words("APPEND large0 v"))).startsWith("-ERR too large");
+    assertThat(client.untimed(command("MGET", keys.stream()))).startsWith("-ERR too large");
 
-    client.send(keys.stream().map(key -> List.of("GET", key)).toList());
-    for (int read = 0; read < keys.size(); read++) {
-      assertThat(client.reply()).hasSizeGreaterThan(LARGEST.length());
-    }
+    assertThat(pipelined(_ -> keys.stream().map(key -> "GET " + key)).stream().map(String::length))
+        .allMatch(length -> length > LARGEST.length());
   }
 
   @Test
   void aPipelineInOneSlotMayReadMoreThanOneTransactionMay() throws IOException {
-    assertThat(client.insist("SET", "{slot}large", LARGEST)).isEqualTo(OK);
-    var commands = new ArrayList<>(List.of(words("INCR {slot}count")));
-    IntStream.range(0, 14).forEach(_ -> commands.add(words("MGET" + " {slot}large".repeat(7))));
-    commands.add(words("INCR {slot}count"));
+    assertThat(client.untimed(List.of("SET", "{slot}large", LARGEST))).isEqualTo(OK);
 
-    client.send(commands);
+    List<String> replies =
+        pipelined(
+            attempt -> {
+              var commands = new ArrayList<>(nCopies(14, "MGET" + " {slot}large".repeat(7)));
+              commands.addFirst("INCR {slot}count" + attempt);
+              commands.addLast(commands.getFirst());
+              return commands.stream();
+            });
 
-    assertThat(client.reply()).isEqualTo(":1\r\n");
-    for (int read = 0; read < 14; read++) {
-      assertThat(client.reply().length()).isGreaterThan(7 * LARGEST.length());
-    }
-    assertThat(client.reply()).isEqualTo(":2\r\n");
+    assertThat(replies.getFirst()).isEqualTo(":1\r\n");
+    assertThat(replies.subList(1, 15).stream().map(String::length))
+        .allMatch(length -> length > 7 * LARGEST.length());
+    assertThat(replies.getLast()).isEqualTo(":2\r\n");
   }
 
+  /** It is about time, so each EXEC has one try. */
   @Test
   void thousandsOfAppendsToALargeValueNeitherStallNorKillItsLeader() throws IOException {
-    assertThat(client.insist("SET", "growing", "v".repeat(1_000_000))).isEqualTo(OK);
+    assertThat(client.untimed(List.of("SET", "growing", "v".repeat(1_000_000)))).isEqualTo(OK);
     assertThat(execRepeated(8_000, "APPEND growing v", "GET growing"))
         .startsWith("-EXECABORT ")
         .contains("too large");
@@ -149,6 +157,27 @@ class BeyondRedisTest {
   @Test
   void flushAllIsRefusedUnlessAllowed() throws IOException {
     assertThat(client.call("FLUSHALL")).startsWith("-ERR ").contains("--allow-flush");
+  }
+
+  /**
+   * The replies to a pipeline of which nothing was withdrawn. Each attempt has a number, with which
+   * it keeps clear of what an earlier one may have written.
+   */
+  private static List<String> pipelined(IntFunction<Stream<String>> pipeline) throws IOException {
+    var attempts = new AtomicInteger();
+    var replies = new ArrayList<String>();
+    Requests.Exchange<String> firstRefusal =
+        () -> {
+          var commands = pipeline.apply(attempts.getAndIncrement()).map(it -> words(it)).toList();
+          client.send(commands);
+          replies.clear();
+          while (replies.size() < commands.size()) {
+            replies.add(client.reply());
+          }
+          return replies.stream().filter(RawClient::asksAgain).findFirst().orElse(OK);
+        };
+    Requests.untimed(firstRefusal, RawClient::asksAgain);
+    return replies;
   }
 
   private static List<String> words(String command) {

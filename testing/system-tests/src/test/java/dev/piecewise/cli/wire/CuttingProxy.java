@@ -1,7 +1,9 @@
 package dev.piecewise.cli.wire;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.cli.TestCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -22,6 +24,9 @@ final class CuttingProxy implements AutoCloseable {
   private final Set<String> seen = ConcurrentHashMap.newKeySet();
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
+  /** Each ends when it cannot pass on the reply that is to be lost. */
+  private final Set<Thread> losingReplies = ConcurrentHashMap.newKeySet();
+
   private interface Work {
     void run() throws IOException;
   }
@@ -33,8 +38,9 @@ final class CuttingProxy implements AutoCloseable {
             Socket client = listener.accept();
             var node = new Socket(InetAddress.getLoopbackAddress(), nodePort);
             sockets.addAll(Set.of(client, node));
-            inBackground(() -> node.getInputStream().transferTo(client.getOutputStream()));
-            inBackground(() -> forward(client, node));
+            Thread replies =
+                inBackground(() -> node.getInputStream().transferTo(client.getOutputStream()));
+            inBackground(() -> forward(client, node, replies));
           }
         });
   }
@@ -47,20 +53,31 @@ final class CuttingProxy implements AutoCloseable {
     return seen.size();
   }
 
-  private void forward(Socket client, Socket node) throws IOException {
+  /** Until then, the client's second copy of a request may be ahead of the first. */
+  void awaitLostReplies() throws InterruptedException {
+    for (Thread replies : losingReplies) {
+      assertThat(replies.join(TestCluster.PATIENCE)).as("the node has replied").isTrue();
+    }
+  }
+
+  private void forward(Socket client, Socket node, Thread replies) throws IOException {
     byte[] bytes = new byte[1 << 16];
     for (int count; (count = client.getInputStream().read(bytes)) > 0; ) {
       Matcher key = MARKED.matcher(new String(bytes, 0, count, ISO_8859_1));
       if (key.find() && seen.add(key.group())) {
+        if (key.group(1).equals("unsent")) {
+          count = key.start();
+        } else {
+          losingReplies.add(replies);
+        }
         client.close();
-        count = key.group(1).equals("unsent") ? key.start() : count;
       }
       node.getOutputStream().write(bytes, 0, count);
     }
   }
 
-  private static void inBackground(Work work) {
-    Thread.startVirtualThread(
+  private static Thread inBackground(Work work) {
+    return Thread.startVirtualThread(
         () -> {
           try {
             work.run();

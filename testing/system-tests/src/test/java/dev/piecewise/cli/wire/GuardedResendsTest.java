@@ -76,6 +76,7 @@ class GuardedResendsTest {
       var _ = batch.getAtomicLong(key).incrementAndGetAsync();
       Throwable failure = catchThrowable(batch::execute);
       redisson.shutdown();
+      proxy.awaitLostReplies();
       assertRefusedIfGuarded(prefix, failure);
     }
     assertCount(key, prefix.equals(GUARDED) ? 0 : 2);
@@ -133,11 +134,12 @@ class GuardedResendsTest {
   }
 
   private static void withLettuce(Consumer<RedisCommands<String, String>> scene)
-      throws IOException {
+      throws IOException, InterruptedException {
     try (var proxy = new CuttingProxy(cluster.port(0));
         var lettuce = RedisClient.create()) {
       scene.accept(lettuce.connect(RedisURI.create("127.0.0.1", proxy.port())).sync());
       assertThat(proxy.cuts()).isOne();
+      proxy.awaitLostReplies();
     }
   }
 

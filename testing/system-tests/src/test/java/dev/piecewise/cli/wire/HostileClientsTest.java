@@ -50,7 +50,7 @@ class HostileClientsTest {
   @BeforeEach
   void standBy() throws IOException {
     var client = new RawClient(cluster.port(0));
-    client.call("DEL", "count");
+    assertThat(client.insist("DEL", "count")).startsWith(":");
     bystander =
         inBackground(
             () -> {

@@ -1,5 +1,6 @@
 package dev.piecewise.cli.wire;
 
+import static dev.piecewise.cli.Await.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,10 +16,8 @@ import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -293,12 +292,6 @@ class JavaClientTest {
       if (List.of(rules).contains(">" + PASSWORD)) {
         until("the user can log in", () -> operator.call("AUTH", USER, PASSWORD).equals(ok));
       }
-    }
-  }
-
-  private static void until(String what, Callable<Boolean> condition) throws Exception {
-    for (var end = Instant.now().plus(TestCluster.PATIENCE); !condition.call(); Thread.sleep(50)) {
-      assertThat(Instant.now()).as(what).isBefore(end);
     }
   }
 

@@ -51,6 +51,7 @@ class MonitoringToolsTest {
       client.insist("tXn", "t2", "ADDMIN", "a", "-5", "0");
       client.call("no\"}such\ncommand");
     }
+    cluster.awaitMetric(0, "piecewise_transactions_total{outcome=\"committed\"}", 1);
     cluster.awaitMetric(0, "piecewise_transactions_total{outcome=\"declined\"}", 1);
     Http scrape = Http.get(cluster.http(0), "/metrics");
     assertThat(scrape.metric("piecewise_transactions_total{outcome=\"committed\"}")).isOne();

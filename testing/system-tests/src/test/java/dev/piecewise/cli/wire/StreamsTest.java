@@ -2,6 +2,7 @@ package dev.piecewise.cli.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.cli.Bracket;
 import dev.piecewise.cli.Requests;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.client.History;
@@ -50,12 +51,16 @@ class StreamsTest {
 
   @Test
   void anEntryHasItsTimeAndTheBalanceAfterItOnceHoweverOftenItIsSent() throws IOException {
-    long before = System.currentTimeMillis();
     call("SET bal:{a} 100");
     String payment =
         "TXN pay ADDMIN bal:{a} -30 0 XADD lines:{a} bal:{a} to-b ADDMIN bal:{a} -1 0"
             + " XADD lines:{a} bal:{a} fee ADD bal:{b} 30 XADD lines:{b} bal:{b} from-a";
-    assertThat(List.of(call(payment), call(payment))).containsOnly("+COMMITTED");
+    // A line may get its time and its place after the reply, but has them once it is read.
+    var paid =
+        Bracket.around(
+            () -> List.of(call(payment), call("XLEN lines:{a}"), call("XLEN lines:{b}")));
+    assertThat(paid.reply()).containsExactly("+COMMITTED", ":2", ":1");
+    assertThat(call(payment)).isEqualTo("+COMMITTED");
     assertThat(call(payment + "!")).startsWith("-IDREUSED");
     assertThat(call("TXN poor XADD lines:{a} bal:{a} no ADDMIN bal:{a} -70 0"))
         .isEqualTo("+DECLINED 1");
@@ -68,7 +73,7 @@ class StreamsTest {
           .containsExactly(
               Map.of("txn", "pay", "text", "to-b", "balance", "70"),
               Map.of("txn", "pay", "text", "fee", "balance", "69"));
-      assertThat(lines.getLast().getID().getTime()).isBetween(before, System.currentTimeMillis());
+      assertThat(lines.getLast().getID().getTime()).matches(paid::contains, "within " + paid);
       assertThat(lines.getLast().getID().getSequence()).isEqualTo(1);
       assertThat(jedis.xrevrange("lines:{b}", "+", "-", 1).getFirst().getFields())
           .isEqualTo(Map.of("txn", "note", "text", "note"));
@@ -208,14 +213,16 @@ class StreamsTest {
   @Test
   void theJavaClientPagesBothWays() {
     try (var store = PiecewiseClient.connect(HOST + ":" + cluster.port(0))) {
+      History history = store.history("{j}s");
       for (int amount = 1; amount <= 3; amount++) {
         store
             .commit(Transaction.create().add("{j}", amount).addEntry("{j}s", "{j}", "balance"))
             .orThrow();
+        // Only a read fixes the order of transactions that just add.
+        assertThat(history.oldest(10)).hasSize(amount);
       }
       store.commit(Transaction.withId("last").addEntry("{j}s", "closed")).orThrow();
 
-      History history = store.history("{j}s");
       List<History.Entry> all = history.oldest(10);
       assertThat(all.stream().map(it -> it.balance().orElse(-1))).containsExactly(1L, 3L, 6L, -1L);
       assertThat(all.stream().map(History.Entry::number)).containsExactly(0L, 1L, 2L, 3L);

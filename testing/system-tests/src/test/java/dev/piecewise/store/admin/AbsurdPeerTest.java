@@ -1,13 +1,10 @@
 package dev.piecewise.store.admin;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Envelope;
 import dev.piecewise.runtime.net.FrameBatcher;
 import dev.piecewise.runtime.net.Network;
-import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.identity.generation.NodeGeneration;
@@ -17,7 +14,6 @@ import dev.piecewise.store.identity.version.VersionAdmission;
 import dev.piecewise.store.node.RecordingPlan;
 import dev.piecewise.store.replication.Raft;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -42,9 +38,7 @@ class AbsurdPeerTest implements Network.Listener {
         new Network.Settings(
             config.identity(), cluster.secret(), 66, home, Duration.ofSeconds(60), Duration.ZERO);
     try (var stranger = new Network(settings, RecordingPlan.codec(), this)) {
-      try (var client = cluster.connect(0)) {
-        client.call("SET", "kept", "yes");
-      }
+      Scenes.set(cluster, 0, "kept", "yes");
       stranger.admitBy(
           new VersionAdmission(
               new NodeVersion(Release.THIS, folder.data(0)),
@@ -68,13 +62,9 @@ class AbsurdPeerTest implements Network.Listener {
           new Raft.AppendEntries(9, 66, 1, null, List.of(), 0, 0, 0, Optional.empty(), null);
       frameBatcher.add(new Envelope(Raft.PEER.at(0, "0"), headless));
       frameBatcher.flush();
-      while (!Files.readString(folder.log(0)).contains("serves again")) {
-        Thread.sleep(50);
-      }
+      cluster.awaitLog(0, "serves again");
       cluster.awaitHealthy();
-      try (var client = cluster.connect(0)) {
-        assertThat(client.call("GET", "kept")).isEqualTo(new Reply.Bulk("yes"));
-      }
+      Scenes.assertHolds(cluster, 0, "kept", "yes");
     } finally {
       cluster.killAll();
     }

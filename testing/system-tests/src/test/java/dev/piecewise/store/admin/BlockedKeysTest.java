@@ -7,6 +7,7 @@ import dev.piecewise.cli.TestCluster;
 import dev.piecewise.store.client.Reply;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,8 +40,8 @@ class BlockedKeysTest {
 
       assertThat(cluster.await("it is listed", it -> !it.blocked().isEmpty()).blocked())
           .containsExactly(new Status.Blocked(0, "{b}t0", List.of("{b}0"), List.of(1)));
-      assertThat(cluster.run("status").out())
-          .contains("\"{b}t0\" on shard 0 waits for shards [1], and holds \"{b}0\"");
+      cluster.awaitStatusText(
+          Pattern.quote("\"{b}t0\" on shard 0 waits for shards [1], and holds \"{b}0\""));
 
       List.of(3, 4).forEach(cluster::resume);
       assertThat(insist(client, transfer(0))).isEqualTo(COMMITTED);

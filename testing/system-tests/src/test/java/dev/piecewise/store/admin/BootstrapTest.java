@@ -61,6 +61,7 @@ class BootstrapTest {
       }
       nodes.awaitLog(1, "a new cluster needs all its founders");
       nodes.awaitLog(0, "is empty");
+      nodes.awaitLog(0, "serves clients");
       Scenes.assertNeverAnswers(nodes.connect(0), "key");
       nodes.kill(0);
       Files.move(nodes.data(0), trial);

@@ -80,7 +80,8 @@ class CopiedClusterTest {
       assertThat(reset.err()).contains("may be a copy of their cluster");
       Verb.run(recover, "--lost", 2, "--witness", drill.witnesses().list()).succeeds();
 
-      assertThat(drill.call(0, "GETSET", "a", "drill")).isEqualTo(new Reply.Bulk("backed up"));
+      assertThat(drill.call(0, "GET", "a")).isEqualTo(new Reply.Bulk("backed up"));
+      assertThat(drill.call(0, "SET", "a", "drill")).isEqualTo(OK);
       drill.killAll();
       drill.start(0);
       drill.start(1);
@@ -158,7 +159,7 @@ class CopiedClusterTest {
       }
       Verb.run("down", "--dir", copy).succeeds();
 
-      assertThat(cluster.status().allHealthy()).isTrue();
+      cluster.awaitHealthy();
     }
   }
 }

@@ -49,7 +49,7 @@ class DuplicateIdTest {
     try (var cluster = TestCluster.start(dir, NODES, SHARDS, "--demote-after=0");
         var load = new Background(cluster)) {
       load.awaitCommits();
-      assertThat(call(cluster, 1, "SET", "k", "old")).isEqualTo(new Reply.Status("OK"));
+      set(cluster, "old");
       cluster.pause(0);
       LocalCluster replaced = withNodeZeroElsewhere(cluster, folder);
       try {
@@ -58,7 +58,7 @@ class DuplicateIdTest {
         cluster.pause(2);
         load.awaitCommits();
         await(replaced, status -> status.count(Health.DEGRADED) == SHARDS);
-        assertThat(call(cluster, 1, "SET", "k", "new")).isEqualTo(new Reply.Status("OK"));
+        set(cluster, "new");
         cluster.pause(1);
       } finally {
         replaced.kill(List.of(0));
@@ -73,7 +73,7 @@ class DuplicateIdTest {
       cluster.awaitMark("old disk found", 0);
       cluster.kill(1);
       load.awaitCommits();
-      assertThat(call(cluster, 0, "GET", "k")).isEqualTo(new Reply.Bulk("new"));
+      assertThat(cluster.insist(0, "GET", "k")).isEqualTo(new Reply.Bulk("new"));
       load.stopAndAudit();
     }
   }

@@ -125,12 +125,14 @@ class FencedIdsAfterRecoverTest {
         told.put("{a}paid", pay(client, "{a}paid"));
         told.put("{a}within", insist(client, "TXN", "{a}within", "ADD", "a", "1"));
         told.put("{a}declined", insist(client, "TXN", "{a}declined", "ADDMIN", "b", "-1", "0"));
-        // Later commands show that those have committed, and push them to every replica.
+        // Later commands show that those have committed. A healthy replica may lag by seconds, so
+        // node 2 is certain to store them only if no majority is without it.
+        cluster.awaitHealthy();
+        cluster.kill(0);
         for (int round = 0; round < 100; round++) {
           insist(client, "MSET", "{a}later", "1", "{b}later", "1");
         }
       }
-      cluster.awaitHealthy();
       cluster.killAll();
       for (int node : List.of(0, 1)) {
         Snapshot.putBack(copies.resolve("node" + node), cluster.data(node));

@@ -42,8 +42,11 @@ class FoundingTest {
       try (var client = cluster.connect(0)) {
         assertThat(client.call("GET", "anything")).matches(Reply::asksAgain);
       }
-      assertThat(cluster.status().count(Health.UNAVAILABLE)).isEqualTo(2);
-      assertThat(cluster.status().nodes()).map(Status.Node::state).containsOnly(Life.RECOVERING);
+      Status status =
+          cluster.await(
+              "all answer", it -> it.nodes().stream().noneMatch(node -> node.state() == Life.DOWN));
+      assertThat(status.count(Health.UNAVAILABLE)).isEqualTo(2);
+      assertThat(status.nodes()).map(Status.Node::state).containsOnly(Life.RECOVERING);
     }
   }
 

@@ -4,6 +4,7 @@ import static dev.piecewise.cli.Requests.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.piecewise.cli.Await;
 import dev.piecewise.cli.Http;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.store.client.Client;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -33,19 +35,14 @@ class FullDisksTest {
   private int stored;
 
   /**
-   * What a cluster showed while it refused writes.
+   * What a cluster answered while it refused writes.
    *
    * @param counter what the TXN and the EXEC would have raised
    * @param spared what the EXEC would have deleted
    */
-  private record Refusals(
-      Status status,
-      String text,
-      double fullByMetrics,
-      Reply toTxn,
-      Reply toExec,
-      String counter,
-      String spared) {}
+  private record Refusals(Reply toTxn, Reply toExec, String counter, String spared) {}
+
+  private record Reports(Status status, String text, double fullByMetrics) {}
 
   @AfterEach
   void unmount() throws Exception {
@@ -62,15 +59,13 @@ class FullDisksTest {
       load.awaitCommits();
       Refusals seen = fillUntilSteady(cluster, client);
       assertThat(stored).as("documents of 256 KiB").isGreaterThan(400);
-      assertThat(seen.status().shards()).allMatch(Status.Shard::full);
-      // Two full disks of three stop the writes, and the third may then keep some room.
-      assertThat(seen.text())
-          .containsPattern("nearly full: nodes (0, 1 and 2|[01] and [12])\\.")
-          .contains("Writes that add data are refused");
-      assertThat(seen.fullByMetrics()).isGreaterThanOrEqualTo(2);
       assertThat(seen.toTxn().toString()).contains("INDOUBT disk full");
       assertThat(seen.toExec().toString()).contains("EXECABORT", "disk full");
-      assertThat(insist(client, "DEL", seen.spared())).isEqualTo(new Reply.Numeral(1));
+      assertThat(insist(client, "GET", seen.spared())).isEqualTo(new Reply.Bulk("v"));
+      awaitReportsOfFullDisks(cluster, client);
+
+      insist(client, "DEL", seen.spared());
+      assertThat(insist(client, "GET", seen.spared())).isEqualTo(new Reply.Nil());
       for (int key = 0; key < stored; key++) {
         assertThat(insist(client, "STRLEN", "doc:" + key)).isEqualTo(new Reply.Numeral(256 << 10));
         assertThat(insist(client, "DEL", "doc:" + key)).isInstanceOf(Reply.Numeral.class);
@@ -92,7 +87,13 @@ class FullDisksTest {
       leaveFree(cluster, 0, 90 << 20);
       Status before = cluster.await("it is full", it -> it.nodes().getFirst().diskFull());
       load.awaitCommits();
-      assertThat(cluster.status().shards()).noneMatch(Status.Shard::full);
+      // While another node is silent, its shards rightly count as full.
+      cluster.await(
+          "it is full, and no shard is",
+          it ->
+              it.allHealthy()
+                  && it.nodes().getFirst().diskFull()
+                  && it.shards().stream().noneMatch(Status.Shard::full));
       int elsewhere =
           before.shards().stream()
               .filter(it -> !it.replicas().contains(0))
@@ -130,7 +131,13 @@ class FullDisksTest {
       cluster.await("it is full", it -> it.nodes().get(2).diskFull());
       // The whole copy takes less.
       Thread.sleep(Duration.ofSeconds(10));
-      assertThat(cluster.status().shards().getFirst().state()).isEqualTo(Status.Health.DEGRADED);
+      Status status =
+          cluster.await(
+              "the shard serves, and node 2 answers",
+              it ->
+                  it.count(Status.Health.UNAVAILABLE) == 0
+                      && it.nodes().get(2).state() != Status.Life.DOWN);
+      assertThat(status.shards().getFirst().state()).isEqualTo(Status.Health.DEGRADED);
 
       String folder = cluster.data(2).toString();
       assertThat(succeeds("mount", "-o", "remount,size=1g", folder)).isTrue();
@@ -154,13 +161,6 @@ class FullDisksTest {
       int storedBefore = stored;
       long resumedBefore = cluster.marks(resumed, 0);
       fill(client, 1);
-      Status status = cluster.status();
-      String text = cluster.run("status").out();
-      double fullByMetrics =
-          IntStream.range(0, 3)
-              .mapToDouble(
-                  it -> Http.get(cluster.http(it), "/metrics").metric("piecewise_disk_full"))
-              .sum();
       String counter = "n:" + spared;
       Reply toTxn = client.call("TXN", "late:" + spared, "ADD", counter, "1");
       client.call("MULTI");
@@ -170,10 +170,32 @@ class FullDisksTest {
       // Longer than it takes the nodes to hear that one of them has room.
       fill(client, 60);
       if (stored == storedBefore && cluster.marks(resumed, 0) == resumedBefore) {
-        return new Refusals(status, text, fullByMetrics, toTxn, toExec, counter, spared);
+        return new Refusals(toTxn, toExec, counter, spared);
       }
     }
     throw new AssertionError("writes are refused and taken by turns\n" + cluster.describe());
+  }
+
+  /** Nodes may get room and lose it by turns, so each reading follows a refusal. */
+  private void awaitReportsOfFullDisks(TestCluster cluster, Client client) throws Exception {
+    // Two full disks of three stop the writes, and the third may then keep some room.
+    var named = Pattern.compile("nearly full: nodes (0, 1 and 2|[01] and [12])\\.");
+    Await.until(
+        "status and the metrics show the full disks",
+        () -> {
+          fill(client, 1);
+          double full =
+              IntStream.range(0, 3)
+                  .mapToObj(node -> Http.get(cluster.http(node), "/metrics"))
+                  .mapToDouble(metrics -> metrics.metric("piecewise_disk_full"))
+                  .sum();
+          return new Reports(cluster.status(), cluster.run("status").out(), full);
+        },
+        it ->
+            it.status().shards().stream().allMatch(Status.Shard::full)
+                && named.matcher(it.text()).find()
+                && it.text().contains("Writes that add data are refused")
+                && it.fullByMetrics() >= 2);
   }
 
   /** Stores documents until so many in a row, 50 ms apart, have been refused. */
