@@ -118,7 +118,7 @@ class StreamsTest {
             new ArrayList<>(
                 List.of(random.nextBoolean() ? "XRANGE" : "XREVRANGE", key, one, other));
         if (round % 150 == 0) {
-          command = new ArrayList<>(List.of("XTRIM", key, "MINID", bounds.get(round / 3)));
+          command = new ArrayList<>(List.of("XTRIM", key, "MINID", bounds.get(round / 3 - 1)));
         } else if (random.nextBoolean()) {
           command.addAll(List.of("COUNT", "" + (1 + random.nextInt(9))));
         }
