@@ -108,9 +108,9 @@ class DamageTest {
       cluster.kill(2);
       try (var client = cluster.connect(0)) {
         cluster.await("two serve", status -> status.count(Health.DEGRADED) == 1);
-        assertThat(client.call("SET", "precious", "yes")).isEqualTo(new Reply.Status("OK"));
+        assertThat(insist(client, "SET", "precious", "yes")).isEqualTo(new Reply.Status("OK"));
         // Damage to the very last block would pass for a torn write.
-        assertThat(client.call("SET", "later", "yes")).isEqualTo(new Reply.Status("OK"));
+        assertThat(insist(client, "SET", "later", "yes")).isEqualTo(new Reply.Status("OK"));
       }
       cluster.killAll();
       for (int node : List.of(0, 1)) {
@@ -136,7 +136,7 @@ class DamageTest {
       cluster.run("recover", "--accept-data-loss", "--timeout", "60s").succeeds();
       cluster.awaitHealthy();
       try (var client = cluster.connect(2)) {
-        assertThat(client.call("GET", "precious")).isEqualTo(new Reply.Bulk("yes"));
+        assertThat(insist(client, "GET", "precious")).isEqualTo(new Reply.Bulk("yes"));
       }
     }
   }
@@ -164,7 +164,7 @@ class DamageTest {
       }
       try (var client = cluster.connect(0)) {
         for (int shard = 0; shard < keys.size(); shard++) {
-          assertThat(client.call("GET", keys.get(shard)))
+          assertThat(insist(client, "GET", keys.get(shard)))
               .isEqualTo(new Reply.Bulk(values.get(shard)));
         }
       }
@@ -176,7 +176,7 @@ class DamageTest {
   void damageToTheTopologyOnEveryNodeLosesNothing() throws Exception {
     try (var cluster = TestCluster.start(dir, 3, 1)) {
       try (var client = cluster.connect(0)) {
-        assertThat(client.call("SET", "precious", "yes")).isEqualTo(new Reply.Status("OK"));
+        assertThat(insist(client, "SET", "precious", "yes")).isEqualTo(new Reply.Status("OK"));
       }
       cluster.run("split", 0).succeeds();
       cluster.killAll();
@@ -190,7 +190,7 @@ class DamageTest {
       }
       cluster.await("both halves serve", status -> status.count(Health.HEALTHY) == 2);
       try (var client = cluster.connect(0)) {
-        assertThat(client.call("GET", "precious")).isEqualTo(new Reply.Bulk("yes"));
+        assertThat(insist(client, "GET", "precious")).isEqualTo(new Reply.Bulk("yes"));
       }
     }
   }
@@ -260,7 +260,7 @@ class DamageTest {
   void theOnlyCopyIsLeftAsItIs() throws Exception {
     try (var cluster = TestCluster.start(dir, 1, 1)) {
       try (var client = cluster.connect(0)) {
-        client.call("SET", "kept", "yes");
+        insist(client, "SET", "kept", "yes");
       }
       flipAll(cluster.data(0), ".log");
       cluster.await("it warns", _ -> logOf(0).contains("no other node has a copy"));
@@ -272,7 +272,7 @@ class DamageTest {
       cluster.start(0);
       cluster.awaitHealthy();
       try (var client = cluster.connect(0)) {
-        assertThat(client.call("GET", "kept")).isEqualTo(new Reply.Bulk("yes"));
+        assertThat(insist(client, "GET", "kept")).isEqualTo(new Reply.Bulk("yes"));
       }
     }
   }
@@ -283,9 +283,9 @@ class DamageTest {
     Path table = cluster.data(node).resolve("table");
     String later = new StringBuilder(value).reverse().toString();
     try (var client = cluster.connect(node)) {
-      assertThat(client.call("SET", key, value)).isEqualTo(new Reply.Status("OK"));
+      assertThat(insist(client, "SET", key, value)).isEqualTo(new Reply.Status("OK"));
       cluster.await("it is saved", _ -> !placesOf(table, value).isEmpty());
-      assertThat(client.call("SET", "{" + key + "}", later)).isEqualTo(new Reply.Status("OK"));
+      assertThat(insist(client, "SET", "{" + key + "}", later)).isEqualTo(new Reply.Status("OK"));
       cluster.await("the next is saved", _ -> !placesOf(table, later).isEmpty());
     }
   }
