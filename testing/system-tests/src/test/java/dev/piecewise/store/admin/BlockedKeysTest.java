@@ -1,11 +1,13 @@
 package dev.piecewise.store.admin;
 
+import static dev.piecewise.cli.Requests.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.store.client.Reply;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,7 +28,7 @@ class BlockedKeysTest {
         var client = cluster.connect(0)) {
       cluster.run("move", 0, "--to", "0,1,2").succeeds();
       cluster.run("move", 1, "--to", "2,3,4").succeeds();
-      assertThat(PlacementTest.insist(client, transfer(-1))).isEqualTo(COMMITTED);
+      assertThat(insist(client, transfer(-1))).isEqualTo(COMMITTED);
 
       List.of(3, 4).forEach(cluster::pause);
       assertThat(client.call(transfer(0))).matches(Reply::asksAgain);
@@ -38,11 +40,11 @@ class BlockedKeysTest {
 
       assertThat(cluster.await("it is listed", it -> !it.blocked().isEmpty()).blocked())
           .containsExactly(new Status.Blocked(0, "{b}t0", List.of("{b}0"), List.of(1)));
-      assertThat(cluster.run("status").out())
-          .contains("\"{b}t0\" on shard 0 waits for shards [1], and holds \"{b}0\"");
+      cluster.awaitStatusText(
+          Pattern.quote("\"{b}t0\" on shard 0 waits for shards [1], and holds \"{b}0\""));
 
       List.of(3, 4).forEach(cluster::resume);
-      assertThat(PlacementTest.insist(client, transfer(0))).isEqualTo(COMMITTED);
+      assertThat(insist(client, transfer(0))).isEqualTo(COMMITTED);
       Scenes.assertHolds(cluster, 1, "{b}0", "-1");
       assertThat(cluster.status().blocked()).isEmpty();
     }
