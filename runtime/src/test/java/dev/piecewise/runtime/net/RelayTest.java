@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -132,19 +133,29 @@ class RelayTest implements Network.Listener {
   }
 
   @Test
-  void aNodeOffersOnlyThoseThatAnswerIt() throws IOException {
+  void aNodeOffersOnlyThoseThatAnswerIt() throws Exception {
     networks.getFirst().meet(3, addresses.get(2));
     try (Socket socket = ByHand.proved(dialFrom(2))) {
       write(socket, new Hello("cluster", 2, 0).toFrame());
       read(socket);
       ByteBuf frame;
       do {
-        write(socket, RelayFrames.listing(Frames.SEEK, List.of(3, 1, 99)));
+        seekUntilAFrameComes(socket, List.of(3, 1, 99));
         frame = contentOf(read(socket));
       } while (frame.readByte() != Frames.OFFER);
       assertThat(frame.readInt()).isEqualTo(1);
       assertThat(frame.isReadable()).isFalse();
     }
+  }
+
+  /** As a node does, since a relay drops a search whose dial takes half a second. */
+  private static void seekUntilAFrameComes(Socket socket, List<Integer> nodes) throws Exception {
+    Instant deadline = Instant.now().plusMillis(socket.getSoTimeout());
+    do {
+      assertThat(Instant.now()).as("the time without a frame").isBefore(deadline);
+      write(socket, RelayFrames.listing(Frames.SEEK, nodes));
+      Thread.sleep(250);
+    } while (socket.getInputStream().available() == 0);
   }
 
   private Socket throughRelay(int host, Bytes credentials) throws IOException {

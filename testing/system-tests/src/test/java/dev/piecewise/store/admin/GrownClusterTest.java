@@ -5,6 +5,7 @@ import static dev.piecewise.store.admin.Scenes.nodesThat;
 import static dev.piecewise.store.admin.Scenes.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.cli.Await;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.node.ClusterConfig;
@@ -160,7 +161,8 @@ class GrownClusterTest {
     nodes.witnesses().kill(0);
     nodes.restartAll();
     assertNeverAnswers(nodes.connect(0), "k");
-    assertThat(nodes.status().ownerOf(0).diagnosis().causes())
+    Status status = Await.until("all answer", nodes::status, Scenes::allAnswer);
+    assertThat(status.ownerOf(0).diagnosis().causes())
         .containsEntry(ReplicaCondition.NO_LEASE, old.ids());
     nodes.witnesses().start(0);
   }

@@ -82,7 +82,8 @@ class GuardTest {
       assertThat(say(client, "GET ledger:a")).contains("7");
       assertThat(cluster.run("guard", "list").succeeds().out()).isEqualTo("ledger:*\n");
       cluster.run("guard", "remove", "ledger:*").succeeds();
-      assertThat(say(client, "INCR ledger:a")).contains("8");
+      assertThat(say(client, "SET ledger:a 8")).contains("OK");
+      assertThat(say(client, "GET ledger:a")).contains("8");
     }
   }
 

@@ -58,7 +58,7 @@ class LeaseTest {
       Thread.sleep(LeaseTimes.LEASE);
 
       assertNeverAnswers(cluster.connect(0), "k");
-      Diagnosis diagnosis = cluster.status().ownerOf(0).diagnosis();
+      Diagnosis diagnosis = cluster.await("all answer", Scenes::allAnswer).ownerOf(0).diagnosis();
       assertThat(diagnosis.causes()).containsOnlyKeys(ReplicaCondition.NO_LEASE);
       assertThat(diagnosis.cure()).contains("witnesses").doesNotContain("loss", "`resume`");
       assertThat(cluster.log(0)).contains("it has no lease");

@@ -19,6 +19,7 @@ class NewWitnessRecoveryTest {
   private static final Reply BALANCE = new Reply.Bulk("balance");
 
   @TempDir Path dir;
+  private ClusterConfig config;
 
   @Test
   void aCopyAtTheOriginalsAddressesLeavesItsWitnessAlone() throws Exception {
@@ -97,6 +98,7 @@ class NewWitnessRecoveryTest {
       assertThat(nodes.run(0, "recover", flags, "--timeout=1s").out()).contains("Generation");
 
       nodes.restartAll();
+      nodes.await("all have their leases", () -> leases() == config.ids().size());
       // New witnesses vouch for no disk. This word is no help to one that is taken for old.
       nodes.run(0, "resume").succeeds();
       nodes.await("the shard leads", () -> nodes.status().shards().getFirst().leader() != null);
@@ -109,13 +111,19 @@ class NewWitnessRecoveryTest {
   private SeparateNodes start(int size) throws Exception {
     int port = Ports.freeFor(size);
     var members = IntStream.range(0, size).mapToObj(id -> Ports.member(id, port, false)).toList();
-    var config = new ClusterConfig("books", 1, members, null);
+    config = new ClusterConfig("books", 1, members, null);
     var nodes = new SeparateNodes(dir, config);
     config.ids().forEach(nodes::found);
     nodes.restartAll();
     assertThat(nodes.call(0, "SET", "k", "balance")).isEqualTo(new Reply.Status("OK"));
     nodes.awaitAllUp();
     return nodes;
+  }
+
+  private long leases() {
+    return ClusterSnapshot.of(config).reports().values().stream()
+        .filter(it -> it.disk().hasLease())
+        .count();
   }
 
   private SeparateWitnesses spareWitness() {

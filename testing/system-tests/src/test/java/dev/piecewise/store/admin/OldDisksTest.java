@@ -47,7 +47,8 @@ class OldDisksTest {
       cluster.killAll();
       FIRST.forEach(cluster::start);
       assertNeverAnswers(cluster.connect(0), "k");
-      assertThat(nodesThat(Status.Node::oldDisk, cluster.status())).isEqualTo(FIRST);
+      assertThat(nodesThat(Status.Node::oldDisk, cluster.await("all answer", Scenes::allAnswer)))
+          .isEqualTo(FIRST);
 
       assertThat(cluster.run("recover", "--accept-data-loss").succeeds().out())
           .contains("UNKNOWN", "0-4095");
@@ -88,7 +89,7 @@ class OldDisksTest {
       }
 
       assertNeverAnswers(cluster.connect(2), "k");
-      Status status = cluster.status();
+      Status status = cluster.await("all answer", Scenes::allAnswer);
       assertThat(status.ownerOf(0).diagnosis().causes())
           .containsEntry(ReplicaCondition.OLD_DISK, old);
       assertThat(status.ownerOf(0).diagnosis().cure()).contains("`recover --accept-data-loss`");
@@ -137,7 +138,7 @@ class OldDisksTest {
         write.get();
       }
 
-      assertThat(cluster.status().ownerOf(0).diagnosis().causes())
+      assertThat(cluster.await("all answer", Scenes::allAnswer).ownerOf(0).diagnosis().causes())
           .containsEntry(ReplicaCondition.OLD_DISK, FIRST);
       assertThat(cluster.run("recover", "--accept-data-loss").succeeds().out())
           .contains("UNKNOWN", "0-8191");

@@ -53,6 +53,11 @@ final class Scenes {
     return status.nodes().stream().filter(condition).map(Status.Node::id).toList();
   }
 
+  /** A status shows a node that is 2 s late as down, and then blames that. */
+  static boolean allAnswer(Status status) {
+    return nodesThat(node -> node.state() == Status.Life.DOWN, status).isEmpty();
+  }
+
   static boolean isSpreadOverThreeZones(Status status) {
     return Stream.concat(
                 status.shards().stream().map(Status.Shard::replicas),

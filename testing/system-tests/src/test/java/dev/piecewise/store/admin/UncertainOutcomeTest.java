@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -64,7 +65,8 @@ class UncertainOutcomeTest {
       assertThat(report.succeeds().json().get("at_risk").findValuesAsText("id"))
           .containsExactlyInAnyOrder(KEPT_ID, LOST_ID);
       assertHalvesStay(client);
-      assertThat(cluster.status().permanentIds()).isEqualTo(3);
+      Status served = cluster.await("all serve", it -> it.count(Status.Health.UNAVAILABLE) == 0);
+      assertThat(served.permanentIds()).isEqualTo(3);
       // A second run finds nothing, and must not pass for a clean result.
       assertThat(cluster.run("recover", "--accept-data-loss").succeeds().out())
           .contains("may not have listed all that is lost or half applied");
@@ -135,8 +137,10 @@ class UncertainOutcomeTest {
   void aWriteWithinAShardThatNeverCommittedIsUncertain() throws Exception {
     try (var cluster = TestCluster.start(dir, 3, 1, "--repair-after=3600");
         var threads = Executors.newCachedThreadPool()) {
-      int leader = cluster.awaitLeader(0);
-      List<Integer> lost = Stream.of(0, 1, 2).filter(it -> it != leader).toList();
+      int leader = 0;
+      List<Integer> lost = List.of(1, 2);
+      cluster.run("move", 0, "--lead=" + leader).succeeds();
+      var isOver = new AtomicBoolean();
       var confirmed = new AtomicInteger();
       var unconfirmed = new ArrayList<Future<String>>();
       for (String payer : List.of("a", "b", "c", "d")) {
@@ -144,20 +148,24 @@ class UncertainOutcomeTest {
             threads.submit(
                 () -> {
                   try (Client client = cluster.connect(leader)) {
-                    insist(client, "TXN", payer + 0, "ADD", payer, "1");
-                    int number = 1;
-                    while (client
-                        .call("TXN", payer + number, "ADD", payer, "1")
-                        .equals(COMMITTED)) {
-                      confirmed.incrementAndGet();
-                      number++;
+                    for (int number = 0; ; ) {
+                      Reply reply = client.call("TXN", payer + number, "ADD", payer, "1");
+                      if (reply.equals(COMMITTED)) {
+                        confirmed.incrementAndGet();
+                        number++;
+                      } else if (isOver.get()) {
+                        return payer + number;
+                      }
                     }
-                    return payer + number;
                   }
                 }));
       }
-      cluster.await("they have paid", _ -> confirmed.get() > 200);
-      lost.forEach(cluster::pause);
+      try {
+        cluster.await("they have paid", it -> confirmed.get() > 200 && it.ledBy(leader) == 1);
+        lost.forEach(cluster::pause);
+      } finally {
+        isOver.set(true);
+      }
       var ids = new ArrayList<String>();
       for (Future<String> id : unconfirmed) {
         ids.add(id.get());

@@ -121,7 +121,7 @@ class WitnessTest {
       cluster.killWitness(2);
       Folders.erase(cluster.witnessData(2));
       cluster.startWitness(2);
-      assertThat(cluster.run("status").out()).contains(" is empty");
+      cluster.awaitStatusText(" is empty");
       witness("replace", "witness-2", "witness-2").succeeds();
       assertThat(witness("replace", "witness-2", "witness-2").succeeds().out()).contains("already");
       assertThat(cluster.witnesses().ids()).containsExactly(2, 3, 4);
