@@ -6,17 +6,32 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * What was fixed when a cluster was founded.
+ * What tells a cluster from every other, and what was fixed when it was founded.
  *
  * @param id random, so it differs even between two clusters of one name at the same addresses
+ * @param fork differs between a cluster and each copy of its folders, which has the same id
  * @param retention for how long, at least, the outcome of a dated id is kept
  */
-record ClusterIdentity(String id, Duration retention) {
+record ClusterIdentity(String id, String fork, Duration retention) {
+  private static final Pattern FORK = Pattern.compile("\"fork\"\\s*:\\s*\"([\\w-]+)\"");
+
   /** Reads the JSON of {@code PIECEWISE CONFIG}. */
   static ClusterIdentity in(String config) {
+    Matcher fork = FORK.matcher(config);
     return new ClusterIdentity(
         ofFounding(config, "id"),
+        fork.find() ? fork.group(1) : "0",
         Duration.ofSeconds(Long.parseLong(ofFounding(config, "retention_seconds"))));
+  }
+
+  /** False from a node that may be part of a copy, or whose folder was empty. */
+  boolean isKnown() {
+    return !fork.equals("unknown");
+  }
+
+  /** Whether the two can be of one cluster, by what is known. */
+  boolean mayBe(ClusterIdentity other) {
+    return id.equals(other.id) && (fork.equals(other.fork) || !isKnown() || !other.isKnown());
   }
 
   private static String ofFounding(String config, String field) {

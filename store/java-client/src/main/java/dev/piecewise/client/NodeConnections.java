@@ -14,9 +14,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
 /**
@@ -48,8 +48,12 @@ final class NodeConnections {
       }
       if (connection.isCompletedExceptionally()) {
         lastFailure = connection.exceptionNow();
-      } else if (!connection.resultNow().cluster().equals(cluster)) {
-        lastFailure = new RedisConnectionException("another cluster answers at " + nameOf(address));
+      } else if (!isOwn(connection.resultNow().cluster())) {
+        lastFailure =
+            new RedisConnectionException(
+                connection.resultNow().cluster().mayBe(cluster())
+                    ? "the node at " + nameOf(address) + " cannot yet tell which cluster it is in"
+                    : "another cluster answers at " + nameOf(address));
         drop(connection.resultNow(), lastFailure);
       } else if (connection.resultNow().socket().isOpen()) {
         return connection.resultNow();
@@ -103,8 +107,10 @@ final class NodeConnections {
 
   private final BlockedKeys blockedForWrites = new BlockedKeys();
 
+  /** If no seed knew its fork, the first node that does decides it. */
+  private final AtomicReference<ClusterIdentity> cluster = new AtomicReference<>();
+
   private int turn;
-  private volatile ClusterIdentity cluster;
   private volatile boolean closed;
   private volatile Throwable lastFailure = new RedisConnectionException("no node is connected yet");
 
@@ -130,17 +136,22 @@ final class NodeConnections {
     all.exceptionally(someFailed -> null)
         .completeOnTimeout(null, NodeConnection.SILENCE.toMillis(), MILLISECONDS)
         .get();
-    var addressByCluster = new TreeMap<String, String>();
+    var addressByCluster = new LinkedHashMap<ClusterIdentity, String>();
     for (Link link : links) {
       if (link.connection.state() == CompletableFuture.State.SUCCESS) {
-        addressByCluster.put(link.connection.resultNow().cluster().id(), nameOf(link.address));
+        addressByCluster.put(link.connection.resultNow().cluster(), nameOf(link.address));
       }
     }
-    if (addressByCluster.size() > 1) {
+    ClusterIdentity meant =
+        addressByCluster.keySet().stream()
+            .filter(ClusterIdentity::isKnown)
+            .findFirst()
+            .orElse(first.get().cluster());
+    if (!addressByCluster.keySet().stream().allMatch(meant::mayBe)) {
       throw new ExecutionException(
           new RedisConnectionException(addressByCluster.values() + " are of different clusters"));
     }
-    cluster = first.get().cluster();
+    cluster.set(meant);
     refresh().get();
     // By the clock, since every node may be replaced while the client is idle.
     var unused =
@@ -157,7 +168,17 @@ final class NodeConnections {
   }
 
   ClusterIdentity cluster() {
-    return cluster;
+    return cluster.get();
+  }
+
+  /**
+   * A node that cannot tell is not used, since its connection would outlast its becoming a copy.
+   */
+  private boolean isOwn(ClusterIdentity answered) {
+    if (!cluster().isKnown()) {
+      cluster.updateAndGet(own -> !own.isKnown() && own.mayBe(answered) ? answered : own);
+    }
+    return answered.isKnown() && answered.equals(cluster());
   }
 
   /**

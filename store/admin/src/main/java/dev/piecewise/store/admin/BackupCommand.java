@@ -87,17 +87,18 @@ public final class BackupCommand implements Callable<Integer> {
     }
     ClusterConfig config = target.config();
     ClusterSecret secret = target.secret();
-    ClusterSnapshot cluster = ClusterSnapshot.of(config);
-    if (cluster.reports().isEmpty()) {
+    ClusterSnapshot first = ClusterSnapshot.of(config);
+    if (first.reports().isEmpty()) {
       throw new Exit(Exit.FAILED, "no node answers, and a backup needs a serving cluster.");
     }
+    ClusterSnapshot cluster = first.awaitFork(timeout);
     logins = new LoginSurvey(cluster, secret);
     guards = new GuardSurvey(cluster, secret);
     try (var _ = new InterruptOnShutdown();
         var writer = occupy();
         var _ = new Progress(spec.commandLine().getErr(), () -> Optional.of(news.get()));
         var router = new BackupRouter(target, cluster, secret, rate)) {
-      print(copy(cluster.atlas().config(), router, writer));
+      print(copy(cluster, router, writer));
       return Exit.HELD;
     } catch (UncheckedIOException failure) {
       throw failure(DurableFiles.explain(failure.getCause()));
@@ -120,11 +121,11 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private BackupFolder copy(ClusterConfig config, BackupRouter router, BackupWriter writer)
+  private BackupFolder copy(ClusterSnapshot cluster, BackupRouter router, BackupWriter writer)
       throws IOException, InterruptedException {
     for (int tries = 1; ; tries++) {
       try {
-        return tryToCopy(config, router, writer);
+        return tryToCopy(cluster, router, writer);
       } catch (SubscriptionLost lost) {
         if (tries == MOST_TRIES) {
           throw failure(lost.getMessage());
@@ -134,8 +135,9 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private BackupFolder tryToCopy(ClusterConfig config, BackupRouter router, BackupWriter writer)
+  private BackupFolder tryToCopy(ClusterSnapshot cluster, BackupRouter router, BackupWriter writer)
       throws IOException, InterruptedException {
+    ClusterConfig config = cluster.atlas().config();
     Optional<Boolean> neededLogins = logins.needsLogins();
     Optional<GuardList> guardsBefore = guards.latest();
     Instant began = Instant.now();
@@ -150,12 +152,12 @@ public final class BackupCommand implements Callable<Integer> {
     news.set("The cluster has been read. Writing the files.");
     return writer.finish(
         new BackupManifest(
-            config.identity(),
+            cluster.identity(),
             began.toString(),
             ended.toString(),
             done.firstSlots().size(),
             (int) config.retention().toSeconds(),
-            done.cursor().text(config.identity()),
+            done.cursor().text(cluster.identity()),
             Stream.concat(neededLogins.stream(), logins.needsLogins().stream())
                 .reduce(Boolean::logicalOr)
                 .orElse(null),

@@ -118,7 +118,8 @@ final class BackupRouter implements AutoCloseable {
   private void survey() {
     try {
       ClusterSnapshot latest = ClusterSnapshot.of(latestConfig());
-      if (!latest.reports().isEmpty() && latest.atlas().epoch() >= cluster.atlas().epoch()) {
+      if (latest.fork().equals(cluster.fork())
+          && latest.atlas().epoch() >= cluster.atlas().epoch()) {
         cluster = latest;
       }
       Thread.sleep(SURVEY_PAUSE);

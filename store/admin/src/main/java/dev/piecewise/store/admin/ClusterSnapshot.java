@@ -9,11 +9,13 @@ import dev.piecewise.store.client.Cluster;
 import dev.piecewise.store.client.Dialler;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.identity.generation.Generation;
 import dev.piecewise.store.identity.generation.PeerAddresses;
 import dev.piecewise.store.identity.version.VersionReport;
 import dev.piecewise.store.node.Address;
 import dev.piecewise.store.node.ClusterConfig;
 import dev.piecewise.store.node.Connectivity;
+import dev.piecewise.store.node.LocalizedIdentities;
 import dev.piecewise.store.node.NodeReport;
 import dev.piecewise.store.node.NodeReport.Replica;
 import dev.piecewise.store.node.TopologyReport;
@@ -21,15 +23,18 @@ import dev.piecewise.store.placement.LeadDelay;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -51,6 +56,7 @@ public record ClusterSnapshot(
     List<Integer> unreached,
     List<Integer> foreign) {
   private static final Duration SILENCE = Duration.ofSeconds(2);
+  private static final Duration POLL = Duration.ofMillis(200);
 
   /** Learns from one node who the others are. */
   static ClusterConfig configAt(Address node, Connectivity own) {
@@ -235,6 +241,44 @@ public record ClusterSnapshot(
                 ? report
                 : askAsOperator(id, secret, "NODE", NodeReport.class).orElse(report));
     return new ClusterSnapshot(config, atlas, whole, unreached, foreign);
+  }
+
+  /** What tells the cluster from the others of its founding. Empty if no node can say. */
+  OptionalLong fork() {
+    return reports.values().stream().flatMapToLong(report -> report.fork().stream()).max();
+  }
+
+  /** Whether a recovery has to make these nodes a cluster of their own. */
+  boolean isCopy() {
+    return fork().isEmpty() && reports.values().stream().anyMatch(NodeReport::mayBeCopy);
+  }
+
+  /** Asks again until the fork is known. Ends the verb after the limit. */
+  ClusterSnapshot awaitFork(Duration limit) {
+    Instant deadline = Instant.now().plus(limit);
+    ClusterSnapshot latest = this;
+    while (latest.fork().isEmpty()) {
+      if (Instant.now().isAfter(deadline) || Thread.currentThread().isInterrupted()) {
+        throw new Exit(
+            Exit.FAILED,
+            "no node can tell which cluster it is in, as in a copy that waits for recover. See"
+                + " status.");
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+      latest = of(config);
+    }
+    return latest;
+  }
+
+  /** What a feed's cursors are bound to, in every spelling. Today's is first. */
+  Stream<String> identities() {
+    long fork = fork().orElseThrow();
+    return LocalizedIdentities.of(atlas.config())
+        .map(it -> fork == Generation.FIRST.id() ? it : it + "/fork-" + Generation.nameOf(fork));
+  }
+
+  String identity() {
+    return identities().findFirst().orElseThrow();
   }
 
   /** As much as a client may know. */

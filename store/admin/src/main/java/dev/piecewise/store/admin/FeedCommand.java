@@ -8,7 +8,6 @@ import dev.piecewise.store.backup.feed.FeedCursor;
 import dev.piecewise.store.backup.feed.FeedProtocol;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.node.ClusterConfig;
-import dev.piecewise.store.node.LocalizedIdentities;
 import dev.piecewise.store.node.TopologyReport;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -74,22 +73,23 @@ public final class FeedCommand implements Callable<Integer> {
   public Integer call() {
     ClusterConfig given = target.config();
     ClusterSecret secret = target.secret();
-    ClusterSnapshot cluster = ClusterSnapshot.of(given);
-    if (cluster.reports().isEmpty()) {
+    ClusterSnapshot first = ClusterSnapshot.of(given);
+    if (first.reports().isEmpty()) {
       throw new Exit(Exit.FAILED, "no node answers, and the feed needs a serving cluster.");
     }
+    ClusterSnapshot cluster = first.awaitFork(timeout);
     ClusterConfig config = cluster.atlas().config();
     List<Integer> firstSlots =
         cluster.atlas().shards().stream().map(TopologyReport.Shard::first).toList();
     var protocol =
         new FeedProtocol(
-            start(config),
+            start(cluster),
             firstSlots,
             !follow,
             Backup.ticksIn(config.retention()),
             Backup.MOST_BYTES);
     try (var router = new BackupRouter(target, cluster, secret, Integer.MAX_VALUE);
-        var out = new FeedWriter(config.identity())) {
+        var out = new FeedWriter(cluster.identity())) {
       read(protocol, router, out);
     } catch (CursorExpired expired) {
       throw new Exit(
@@ -113,15 +113,16 @@ public final class FeedCommand implements Callable<Integer> {
                         + " turned on. "
                     : "")
                 + "Go on with --after "
-                + protocol.cursor().orElseThrow().text(config.identity()));
+                + protocol.cursor().orElseThrow().text(cluster.identity()));
     return Exit.HELD;
   }
 
-  private Optional<FeedCursor> start(ClusterConfig config) {
+  private Optional<FeedCursor> start(ClusterSnapshot cluster) {
     return Optional.ofNullable(after)
         .map(
             text ->
-                LocalizedIdentities.of(config)
+                cluster
+                    .identities()
                     .flatMap(
                         identity ->
                             FeedCursor.parse(text.replace("\uFEFF", "").strip(), identity).stream())

@@ -149,6 +149,10 @@ final class GenerationChange {
     }
   }
 
+  private boolean forks() {
+    return survivors.cluster().isCopy();
+  }
+
   /** Blocks until the lease of every node that has been given up has run out. */
   void begin() throws InterruptedException {
     requireNoCopy();
@@ -185,6 +189,11 @@ final class GenerationChange {
                     ? " Their folders are from before the last recovery, so all that has been"
                         + " written since then is LOST."
                     : ""));
+    if (forks()) {
+      progress.accept(
+          "Most nodes are at new addresses, so this is now a cluster of its own. It takes no Java"
+              + " client and no feed cursor of the cluster that its folders are from.");
+    }
   }
 
   /** An interrupted run may have loaded them, and told some of the survivors. */
@@ -224,7 +233,8 @@ final class GenerationChange {
     long parent = reports.get(survivors.ids().getFirst()).state().current().id();
     long highest =
         states().mapToLong(GenerationState::highestKnown).reduce(witnessed.generation(), Math::max);
-    long id = Generation.idAfter(highest, new SecureRandom().nextLong());
+    long random = new SecureRandom().nextLong();
+    long id = forks() ? Generation.forkAfter(highest, random) : Generation.idAfter(highest, random);
     for (int node : survivors.ids()) {
       require(
           ask(node, "PREPARE", parent, witnessed.generation(), id).state().pending().contains(id),

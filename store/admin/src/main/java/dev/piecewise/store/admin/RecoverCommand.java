@@ -315,9 +315,11 @@ public final class RecoverCommand implements Callable<Integer> {
                   + " have no copy in --lost. Nothing has changed.")
               .formatted(foreign));
     }
+    // A copy would go on listing a silent coordinator at the address of the original's.
+    boolean isCopy = cluster.isCopy();
     List<Integer> away =
         cluster.config().ids().stream()
-            .filter(node -> !cluster.config().node(node).coordinatorOnly())
+            .filter(node -> isCopy || !cluster.config().node(node).coordinatorOnly())
             .filter(node -> !cluster.reports().containsKey(node) && !lost.contains(node))
             .toList();
     if (!away.isEmpty()) {

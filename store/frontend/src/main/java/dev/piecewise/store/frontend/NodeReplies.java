@@ -1,6 +1,5 @@
 package dev.piecewise.store.frontend;
 
-import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.frontend.command.NodeRequest;
 import dev.piecewise.store.frontend.monitor.Monitor;
 import dev.piecewise.store.frontend.monitor.NodeStatus;
@@ -21,12 +20,7 @@ final class NodeReplies {
       case NodeRequest.SlowRequests(long count) ->
           slowLog.newest(count, monitor.sample().flatMap(NodeStatus::map));
       case NodeRequest.ListNodes() ->
-          new RespReply.Array(
-              monitor.sample().stream()
-                  .flatMap(sample -> sample.topology().members().stream())
-                  .filter(member -> member.role() != ClusterMember.Role.REMOVED)
-                  .map(member -> RespReply.bulk(member.addresses().client()))
-                  .toList());
+          new RespReply.Array(monitor.nodes().stream().map(RespReply::bulk).toList());
       case NodeRequest.SlowLogLength() -> new RespReply.Count(slowLog.size());
       case NodeRequest.ResetSlowLog() -> {
         slowLog.clear();

@@ -1,5 +1,6 @@
 package dev.piecewise.store.node;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.codec.Json;
@@ -14,6 +15,8 @@ import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.frontend.acl.ClientAccess;
 import dev.piecewise.store.frontend.monitor.Monitor;
 import dev.piecewise.store.frontend.monitor.ResourceUsage;
+import dev.piecewise.store.identity.generation.Generation;
+import dev.piecewise.store.identity.generation.PeerAddresses;
 import dev.piecewise.store.identity.lease.IdentityStatus;
 import dev.piecewise.store.identity.lease.NodeIdentity;
 import dev.piecewise.store.identity.version.NodeVersion;
@@ -35,6 +38,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -109,7 +113,7 @@ final class AdminCommands implements AutoCloseable {
     String question = words.isEmpty() ? "" : words.getFirst().toUpperCase(Locale.ROOT);
     boolean alone = words.size() == 1;
     return switch (question) {
-      case String it when alone && it.equals("CONFIG") -> inJson(this::addresses);
+      case String it when alone && it.equals("CONFIG") -> inJson(this::configReply);
       case String it when alone && it.equals("NODE") -> inJson(this::report);
       case ClientAccess.NODE_WITHOUT_KEYS -> inJson(() -> report(false));
       case String it when alone && it.equals("CHART") -> inJson(this::atlas);
@@ -209,6 +213,27 @@ final class AdminCommands implements AutoCloseable {
   }
 
   /**
+   * @param fork what tells the cluster from the others of its founding, or "unknown"
+   */
+  private record ConfigReply(@JsonUnwrapped ClusterConfig config, String fork) {}
+
+  private ConfigReply configReply() {
+    // In this order, since a copy has forked before its directory serves.
+    NodeAgent.Status host = host();
+    boolean mayBeCopy = mayBeCopy(host);
+    OptionalLong fork =
+        NodeReport.forkOf(identity.generation().state(), host.topology().epoch(), mayBeCopy);
+    return new ConfigReply(
+        addresses(), fork.isPresent() ? Generation.nameOf(fork.getAsLong()) : "unknown");
+  }
+
+  private boolean mayBeCopy(NodeAgent.Status host) {
+    return identity.status().state() == IdentityStatus.State.DRILL
+        || (!host.sure()
+            && PeerAddresses.of(config.peerAddresses(), host.topology()).differInMost());
+  }
+
+  /**
    * Only a directory that serves can put new addresses in the topology, and that may take a verb.
    */
   private ClusterConfig addresses() {
@@ -280,6 +305,7 @@ final class AdminCommands implements AutoCloseable {
         node.heard(),
         identity.generation().state(),
         identity.generation().addresses(),
+        mayBeCopy(host),
         ResourceUsage.now(),
         List.copyOf(replicas.values()),
         directory,

@@ -1,6 +1,7 @@
 package dev.piecewise.store.node;
 
 import com.fasterxml.jackson.annotation.JsonGetter;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.placement.ClusterMember.Addresses;
@@ -30,6 +31,8 @@ import java.util.stream.Stream;
  * @param witnesses where to look for them. A founding needs them. Later they are only hints, beside
  *     the addresses that the node has stored
  */
+// The reply to PIECEWISE CONFIG has this field, and may be saved as a description.
+@JsonIgnoreProperties("fork")
 public record ClusterConfig(
     String name,
     int shards,

@@ -1,7 +1,9 @@
 package dev.piecewise.store.node;
 
 import dev.piecewise.store.contracts.placement.DiskVerdict;
+import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.frontend.monitor.ResourceUsage;
+import dev.piecewise.store.identity.generation.Generation;
 import dev.piecewise.store.identity.generation.GenerationState;
 import dev.piecewise.store.identity.generation.PeerAddresses;
 import dev.piecewise.store.identity.version.VersionReport;
@@ -9,6 +11,7 @@ import dev.piecewise.store.recovery.Places;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /**
  * What one node says of itself, in reply to {@code PIECEWISE NODE}. It asks no other node, so it
@@ -24,6 +27,8 @@ import java.util.Objects;
  * @param epoch that of its topology, or -1 if it has none
  * @param disk whether its disk has gone back, and whether it has its lease
  * @param heard the nodes that have lately spoken to it
+ * @param mayBeCopy whether it has started with most nodes at new addresses, and no directory has
+ *     served there yet
  * @param directory its copy of the directory, or null
  * @param marks how often its machines took each named branch
  */
@@ -44,6 +49,7 @@ public record NodeReport(
     List<Integer> heard,
     GenerationState generation,
     PeerAddresses addresses,
+    boolean mayBeCopy,
     ResourceUsage usage,
     List<Replica> replicas,
     Replica directory,
@@ -60,6 +66,17 @@ public record NodeReport(
   /** Whether it holds all that it should, undamaged, so that another node's disk may now fail. */
   public boolean hasRecovered() {
     return verified && complete && !diskHung;
+  }
+
+  /** See {@link Generation#fork}. Empty while the node cannot tell which cluster it is in. */
+  public OptionalLong fork() {
+    return forkOf(generation, epoch, mayBeCopy);
+  }
+
+  static OptionalLong forkOf(GenerationState generation, long epoch, boolean mayBeCopy) {
+    return mayBeCopy || epoch == Topology.NONE.epoch()
+        ? OptionalLong.empty()
+        : generation.knownFork();
   }
 
   /** Whether it started on a disk that had gone back, and has not caught up since. */

@@ -72,6 +72,7 @@ public final class StoreNode implements AutoCloseable {
   private final Monitor monitor = new Monitor();
   private final Node node;
 
+  private final NodeList nodeList;
   private final NodeVersion version;
   private final IdentityWiring identity;
   private final Consumer<Throwable> onFailure;
@@ -91,6 +92,7 @@ public final class StoreNode implements AutoCloseable {
       UnaryOperator<NodeSettings> more) {
     this.config = config;
     this.folder = folder.toAbsolutePath().normalize();
+    this.nodeList = new NodeList(config, configSource, id);
     this.nodeWiring = new NodeWiring(config, id, EarlierRunMarker.endIn(this.folder));
     try {
       this.version = new NodeVersion(Release.THIS, this.folder);
@@ -156,6 +158,7 @@ public final class StoreNode implements AutoCloseable {
       public void learned(Topology topology) {
         identity.generation().noteTopology(topology);
         access.noteTopology(topology);
+        nodeList.learn(topology);
       }
 
       @Override
@@ -282,6 +285,7 @@ public final class StoreNode implements AutoCloseable {
     node.start(nodeWiring.machines());
     diskSampler = new DiskSampler(node, folder, () -> monitor.sample().flatMap(NodeStatus::map));
     monitor.watchLease(() -> !identity.holdsLease());
+    monitor.watchNodes(nodeList::addresses);
     // Its replicas catch up meanwhile.
     JitWarmup.runIfItWasBusy(folder);
     if (JitWarmup.wasBusy(folder)) {

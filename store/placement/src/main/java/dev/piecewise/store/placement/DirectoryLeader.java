@@ -9,6 +9,7 @@ import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.UserList;
 import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -130,7 +131,10 @@ final class DirectoryLeader {
         .unsure()
         .ifPresent(incarnation -> doubt(heartbeat.node(), incarnation, heartbeat.known(), context));
     surplusReplicaHolders.hear(heartbeat, context);
-    if (!clusterMember.addresses().equals(heartbeat.addresses()) && mayChange()) {
+    boolean hasMoved =
+        !clusterMember.addresses().equals(heartbeat.addresses())
+            || (heartbeat.hasMoved() && clusterMember.epoch() == ShardMap.FOUNDING);
+    if (hasMoved && mayChange()) {
       topologyStore.putMember(clusterMember.id(), heartbeat.addresses(), clusterMember.role());
     }
     topologyStore.flush(context);

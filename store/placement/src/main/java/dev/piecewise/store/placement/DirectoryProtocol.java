@@ -40,6 +40,8 @@ public final class DirectoryProtocol {
    * @param unsure its incarnation, until it has had news that was proven fresh
    * @param kept the shards of which it keeps a surplus replica until it hears {@link ShardServing}
    * @param space the latest that its node has measured
+   * @param hasMoved whether its topology still has the founding's entry for it, at other addresses.
+   *     The directory cannot tell, since it takes those entries from its own node's description
    */
   public record Heartbeat(
       int node,
@@ -48,7 +50,8 @@ public final class DirectoryProtocol {
       long ready,
       Optional<Long> unsure,
       List<Integer> kept,
-      Optional<DiskSpace> space)
+      Optional<DiskSpace> space,
+      boolean hasMoved)
       implements ToDirectory {
     public Heartbeat {
       kept = List.copyOf(kept);

@@ -490,9 +490,15 @@ public final class NodeAgent implements Machine<Object> {
     int self = context.self().node();
 
     List<Integer> kept = localReplicas.kept(topology, self);
+    boolean hasMoved =
+        topology
+            .member(self)
+            .filter(it -> it.epoch() == ShardMap.FOUNDING)
+            .filter(it -> !it.addresses().equals(setting.addresses()))
+            .isPresent();
     tell(
         new DirectoryProtocol.Heartbeat(
-            self, setting.addresses(), topology.epoch(), ready, unsure, kept, space),
+            self, setting.addresses(), topology.epoch(), ready, unsure, kept, space, hasMoved),
         context);
   }
 

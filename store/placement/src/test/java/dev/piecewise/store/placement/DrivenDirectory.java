@@ -156,7 +156,8 @@ final class DrivenDirectory {
                   epoch,
                   Optional.empty(),
                   List.of(),
-                  Optional.ofNullable(space.apply(clusterMember.id()))),
+                  Optional.ofNullable(space.apply(clusterMember.id())),
+                  false),
               context);
         }
       }

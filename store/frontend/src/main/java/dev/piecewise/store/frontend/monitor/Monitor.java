@@ -10,6 +10,7 @@ import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.Wait;
 import dev.piecewise.store.coordinator.Coordinator;
 import dev.piecewise.store.frontend.command.ClusterTime;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +35,7 @@ public final class Monitor implements NodeObserver {
   private volatile BooleanSupplier lacksLease = () -> false;
   private volatile Supplier<Optional<ClusterTime>> clock = Optional::empty;
   private volatile BooleanSupplier isOpenToAll = () -> false;
+  private volatile Supplier<List<String>> nodes = List::of;
   private volatile Readiness readiness = Readiness.STARTING;
   private volatile Optional<NodeStatus> sample = Optional.empty();
 
@@ -131,6 +133,15 @@ public final class Monitor implements NodeObserver {
   /** Empty while the node cannot tell it. */
   public Optional<ClusterTime> time() {
     return clock.get();
+  }
+
+  public void watchNodes(Supplier<List<String>> addresses) {
+    nodes = addresses;
+  }
+
+  /** Their client addresses. A node that is cut off lists none, since they may all have changed. */
+  public List<String> nodes() {
+    return readiness() == Readiness.CUT_OFF ? List.of() : nodes.get();
   }
 
   public void watchAccess(BooleanSupplier isOpen) {

@@ -3,6 +3,7 @@ package dev.piecewise.store.identity.generation;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.piecewise.machine.Require;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -52,6 +53,13 @@ public record GenerationState(
   @JsonIgnore
   public boolean isSuperseded() {
     return successor != NONE && stores == Stores.CURRENT;
+  }
+
+  /** See {@link Generation#fork}. Empty unless the node takes its generation for the cluster's. */
+  public OptionalLong knownFork() {
+    return stores == Stores.CURRENT && !isSuperseded()
+        ? OptionalLong.of(current.fork())
+        : OptionalLong.empty();
   }
 
   /** A recovery draws its generation above this on every survivor. */

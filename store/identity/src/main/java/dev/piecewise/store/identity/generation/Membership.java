@@ -1,11 +1,9 @@
 package dev.piecewise.store.identity.generation;
 
-import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.identity.generation.Credentials.Standing;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 
 /**
  * Who a node takes its peers to be.
@@ -33,11 +31,7 @@ record Membership(int self, Map<Integer, String> described, Topology topology) {
   }
 
   PeerAddresses addresses() {
-    return PeerAddresses.of(
-        described,
-        topology.members().stream()
-            .filter(member -> member.role() != ClusterMember.Role.REMOVED)
-            .collect(Collectors.toMap(ClusterMember::id, member -> member.addresses().peer())));
+    return PeerAddresses.of(described, topology);
   }
 
   Credentials credentialsFor(int peer, GenerationState state) {
