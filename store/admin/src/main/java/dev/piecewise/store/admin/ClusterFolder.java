@@ -102,7 +102,7 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
     if (givenSecret.isEmpty() && Files.notExists(drawn)) {
       drawnSecret().draw();
     }
-    secretFile().read();
+    secretFile().readToServe();
     if (Files.exists(drawn) && Files.mismatch(drawn, secretFile().path()) >= 0) {
       Files.delete(drawn);
       DurableFiles.force(path);

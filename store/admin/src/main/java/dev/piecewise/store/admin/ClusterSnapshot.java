@@ -248,9 +248,17 @@ public record ClusterSnapshot(
     return reports.values().stream().flatMapToLong(report -> report.fork().stream()).max();
   }
 
-  /** Whether a recovery has to make these nodes a cluster of their own. */
+  /**
+   * Whether a recovery has to make these nodes a cluster of their own. An empty folder at a new
+   * address is a copy of nothing, and a node at its own address may only have a stale description.
+   */
   boolean isCopy() {
-    return fork().isEmpty() && reports.values().stream().anyMatch(NodeReport::mayBeCopy);
+    boolean areAllEmpty = reports.values().stream().allMatch(it -> it.epoch() < 0);
+    List<NodeReport> judged =
+        reports.values().stream().filter(it -> areAllEmpty || it.epoch() >= 0).toList();
+    long moved =
+        judged.stream().filter(it -> it.mayBeCopy() && it.addresses().differIn(it.id())).count();
+    return 2 * moved > judged.size() || (moved > 0 && fork().isEmpty());
   }
 
   /** Asks again until the fork is known. Ends the verb after the limit. */

@@ -38,8 +38,8 @@ import java.util.stream.Stream;
 public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reason, String cure) {
   static final String LEASE_CURE =
       "Wait for 12 s after a start. If it lasts, bring a majority of the witnesses within reach of"
-          + " those nodes, and stop any other process with one of their ids. Each node's log says"
-          + " what it waits for.";
+          + " those nodes, and stop any other process with one of their ids. See that they have the"
+          + " witnesses' secret, byte for byte. Each node's log says what it waits for.";
 
   private static final String WITNESS_CURE =
       "The witnesses' record had stopped before these disks did. Start every node, each on its"

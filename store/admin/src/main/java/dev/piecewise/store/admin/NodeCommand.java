@@ -172,7 +172,7 @@ public final class NodeCommand implements Callable<Integer> {
     if (joining != null && (givenId != null || found)) {
       throw new Exit(Exit.BAD_INPUT, "give --id, or else --join without --id and --found.");
     }
-    ClusterSecret clusterSecret = secretOption.secret();
+    ClusterSecret clusterSecret = secretOption.secretToServe();
     Provisioning.awaitVolume(data, Path.of("/"));
     ClusterConfig given =
         joining == null

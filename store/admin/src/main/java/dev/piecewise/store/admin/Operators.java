@@ -14,13 +14,16 @@ import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import javax.net.ssl.SSLContext;
 
 /** Client connections that may change the cluster. */
 public final class Operators {
   static final Duration SILENCE = Duration.ofSeconds(5);
+  private static final int AT_ONCE = 256;
 
   private Operators() {}
 
@@ -64,6 +67,26 @@ public final class Operators {
     }
   }
 
+  /** A sentence for each node that lacks a lease, and has another secret than this one. */
+  static List<String> otherSecretsIn(ClusterSnapshot cluster, ClusterSecret secret) {
+    return cluster.reports().values().stream()
+        .filter(report -> !report.disk().hasLease())
+        .gather(Gatherers.mapConcurrent(AT_ONCE, it -> refusalOf(it.id(), cluster, secret)))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private static Optional<String> refusalOf(
+      int node, ClusterSnapshot cluster, ClusterSecret secret) {
+    try (var _ = connect(cluster.config(), node, secret, SILENCE)) {
+      return Optional.empty();
+    } catch (Exit refusal) {
+      return Optional.of("Node " + node + " has no lease, and " + refusal.getMessage());
+    } catch (IOException | IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+
   /**
    * Logs in at a node of the described cluster. Another cluster may have taken its address, and
    * have the same secret. That fails as a node that is down does.
@@ -99,7 +122,9 @@ public final class Operators {
       Reply reply = client.call("PIECEWISE", "PROVE", challenge);
       if (reply instanceof Reply.Failure(String text) && text.startsWith("WRONGPASS")) {
         throw new Exit(
-            Exit.BAD_INPUT, "the node at " + node + " has another secret, or is behind a relay.");
+            Exit.BAD_INPUT,
+            "the node at %s has another secret, or is behind a relay. %s."
+                .formatted(node, SecretFile.EVERY_BYTE_COUNTS));
       } else if (!reply.equals(new Reply.Status(token.proofFor(challenge, connection)))) {
         throw new IOException(
             "the node at " + node + " did not prove itself, but answered " + reply);

@@ -23,6 +23,15 @@ public class SecretOption {
 
   /** Ends the verb if there is none. */
   ClusterSecret secret() {
+    return requireFile().read();
+  }
+
+  /** See {@link SecretFile#readToServe}. */
+  ClusterSecret secretToServe() {
+    return requireFile().readToServe();
+  }
+
+  private SecretFile requireFile() {
     return givenSecret()
         .orElseThrow(
             () ->
@@ -30,7 +39,6 @@ public class SecretOption {
                     Exit.BAD_INPUT,
                     "name the cluster's secret with --secret-file or PIECEWISE_SECRET_FILE; for a"
                         + " new cluster, make one with (umask 077; head -c 32 /dev/urandom > FILE)"
-                        + " and copy it to every machine."))
-        .read();
+                        + " and copy it to every machine."));
   }
 }

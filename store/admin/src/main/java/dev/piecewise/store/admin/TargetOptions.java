@@ -56,6 +56,9 @@ public final class TargetOptions extends FolderOption {
   Status status(Consumer<String> warnings) {
     ClusterSnapshot seen = ClusterSnapshot.of(config()).forDiagnosis();
     RefusedCertificates.in(seen).forEach(warnings);
+    if (seen.reports().values().stream().anyMatch(it -> !it.disk().hasLease())) {
+      secretIfAny().ifPresent(secret -> Operators.otherSecretsIn(seen, secret).forEach(warnings));
+    }
     ClusterSnapshot cluster =
         seen.status().blocked().stream().anyMatch(it -> it.keys().isEmpty())
             ? secretIfAny().map(seen::withBlockedKeys).orElse(seen)

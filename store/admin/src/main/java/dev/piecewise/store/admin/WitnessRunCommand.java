@@ -68,7 +68,7 @@ final class WitnessRunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     NameResolver.shortenJvmCache();
-    ClusterSecret secret = secretOption.secret();
+    ClusterSecret secret = secretOption.secretToServe();
     Address address = Exit.onBadInput(() -> Address.parse(listen));
     Optional<Address> httpAddress =
         Exit.onBadInput(() -> Optional.ofNullable(http).map(Address::parse));

@@ -37,6 +37,9 @@ final class DrivenDirectory {
   /** Nodes that still report, but hear of no later topology than the one with this epoch. */
   final Map<Integer, Long> stuckAt = new HashMap<>();
 
+  /** Founders whose own topology has them at their former addresses. */
+  final Set<Integer> moved = new HashSet<>();
+
   /** Nodes that only the directory reaches. */
   final Set<Integer> cutOff = new HashSet<>();
 
@@ -157,7 +160,7 @@ final class DrivenDirectory {
                   Optional.empty(),
                   List.of(),
                   Optional.ofNullable(space.apply(clusterMember.id())),
-                  false),
+                  moved.contains(clusterMember.id())),
               context);
         }
       }

@@ -49,6 +49,22 @@ class NodeAgentTest {
     assertThat(addressees.contains(DirectoryProtocol.directoryAt(0))).isEqualTo(!hung);
   }
 
+  /** B2013. */
+  @ParameterizedTest
+  @ValueSource(strings = {"client 1", "a former address"})
+  void aHostReportsThatItsFoundingEntryIsOutOfDate(String stored) {
+    var addresses = new ClusterMember.Addresses(stored, "peer 1");
+    var entry = new ClusterMember(SELF, ShardMap.FOUNDING, addresses, ClusterMember.Role.HOLDER);
+
+    NodeAgent nodeAgent =
+        startOn(founding(REMOVED).with(new Topology(ShardMap.FOUNDING, List.of(entry), List.of())));
+    messages.clear();
+    nodeAgent.remind(timers.getFirst(), context());
+
+    assertThat(sent(DirectoryProtocol.Heartbeat.class).orElseThrow().hasMoved())
+        .isEqualTo(!entry.equals(member(SELF)));
+  }
+
   @Test
   void theNewcomersOfAMoveAreAskedToCorroborateToo() {
     int newcomer = REMOVED + 1;
