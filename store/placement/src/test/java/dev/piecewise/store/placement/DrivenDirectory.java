@@ -37,6 +37,9 @@ final class DrivenDirectory {
   /** Nodes that still report, but hear of no later topology than the one with this epoch. */
   final Map<Integer, Long> stuckAt = new HashMap<>();
 
+  /** Founders whose own topology has them at their former addresses. */
+  final Set<Integer> moved = new HashSet<>();
+
   /** Nodes that only the directory reaches. */
   final Set<Integer> cutOff = new HashSet<>();
 
@@ -156,7 +159,8 @@ final class DrivenDirectory {
                   epoch,
                   Optional.empty(),
                   List.of(),
-                  Optional.ofNullable(space.apply(clusterMember.id()))),
+                  Optional.ofNullable(space.apply(clusterMember.id())),
+                  moved.contains(clusterMember.id())),
               context);
         }
       }
