@@ -10,7 +10,7 @@ import java.util.OptionalLong;
  * ask, and a request waits for the answer.
  */
 final class ExpiryClock {
-  private record Question(PendingRequest request, long atMillis) {}
+  private record Question(PendingRequest request, List<Long> times) {}
 
   /** Wall clocks and elapsed time are each read in whole milliseconds. */
   private static final long ROUNDING_MILLIS = 2;
@@ -75,9 +75,9 @@ final class ExpiryClock {
   }
 
   /** The request comes back from {@link #takeAnswered} or {@link #takeUnanswered}. */
-  void ask(PendingRequest request, long atMillis, Context context) {
+  void ask(PendingRequest request, List<Long> times, Context context) {
     request.hasAskedClocks = true;
-    unpolled.add(new Question(request, atMillis));
+    unpolled.add(new Question(request, times));
     if (polled.isEmpty()) {
       poll(context);
     }
@@ -118,7 +118,8 @@ final class ExpiryClock {
       if (polled.isEmpty() && !unpolled.isEmpty()) {
         poll(context);
       }
-      polled.removeIf(it -> isSettled(it.atMillis()) && answered.add(it.request()));
+      polled.removeIf(
+          it -> it.times().stream().allMatch(this::isSettled) && answered.add(it.request()));
     } while (polled.isEmpty() && !unpolled.isEmpty());
     return answered;
   }

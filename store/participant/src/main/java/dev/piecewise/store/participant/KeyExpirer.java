@@ -113,7 +113,7 @@ final class KeyExpirer {
       return Verdict.GO_ON;
     }
     Ending last = null;
-    long latestDoubt = Long.MIN_VALUE;
+    var doubts = new ArrayList<Long>(0);
     for (LockRequest need : request.needs) {
       long atMillis = need.cached.cell().endMillis();
       if (clock.hasPassed(atMillis)) {
@@ -121,16 +121,16 @@ final class KeyExpirer {
       } else if (atMillis != Expiry.NEVER
           && !request.hasAskedClocks
           && clock.mayHavePassed(atMillis, context)) {
-        latestDoubt = Math.max(latestDoubt, atMillis);
+        doubts.add(atMillis);
       }
     }
-    if (last == null && latestDoubt == Long.MIN_VALUE) {
+    if (last == null && doubts.isEmpty()) {
       return Verdict.GO_ON;
     } else if (++request.waitsForExpiry > MOST_WAITS) {
       return Verdict.GIVE_UP;
-    } else if (latestDoubt != Long.MIN_VALUE) {
+    } else if (!doubts.isEmpty()) {
       context.mark("asked the clocks about a key");
-      clock.ask(request, latestDoubt, context);
+      clock.ask(request, doubts, context);
       released.addAll(clock.takeAnswered(context));
     } else {
       context.mark("met an overdue key");
@@ -258,7 +258,7 @@ final class KeyExpirer {
     } else if (targetMillis != Expiry.NEVER
         && !end.hasAskedClocks
         && clock.mayHavePassed(targetMillis, context)) {
-      clock.ask(end, targetMillis, context);
+      clock.ask(end, List.of(targetMillis), context);
       released.addAll(clock.takeAnswered(context));
     } else {
       commit(end, context);

@@ -38,6 +38,28 @@ class LateCaptureTest {
     assertThat(dues().filter(due -> isCaptured(linkMillis, 3_600_000, due, due + 1))).isEmpty();
   }
 
+  /** The first two clocks agree that the later time has not passed, and disagree on the other. */
+  @Test
+  void alsoBesideAKeyThatEndsLater() {
+    long hour = 3_600_000;
+    Bytes other = Bytes.of("{b}other");
+    for (long later = 2_030; later < 2_070; later++) {
+      var store = storeWithLinksOf(40);
+      store.simulation.followersAheadMillis = hour;
+      store.transact(store.cut(Optional.empty(), holdUntil(hour + 2_000)), _ -> {});
+      store.transact(
+          List.of(Subtransaction.of(new Op.Add(other, 1), new Op.ExpireAt(other, hour + later))),
+          _ -> {});
+      store.simulation.runFor(Duration.ofMillis(2_001));
+
+      var votes = new ArrayList<Vote>();
+      store.transact(List.of(Subtransaction.of(CAPTURE, new Op.Get(other))), votes::addAll);
+      store.simulation.runFor(Duration.ofSeconds(2));
+
+      assertThat(votes).hasExactlyElementsOfTypes(Vote.Declined.class);
+    }
+  }
+
   @Test
   void aScanListsAKeyJustUntilItsTime() {
     assertThat(dues())

@@ -3,7 +3,9 @@ package dev.piecewise.store.contracts.ops;
 import dev.piecewise.machine.Bytes;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -16,7 +18,8 @@ public final class TransactionOverlay {
   /** These are newer than {@link #writes}. */
   private final Map<Bytes, PatchedValue> drafts = new HashMap<>();
 
-  private boolean hasVoidedAHold;
+  /** The holds whose times this transaction has set. Any of those may have passed. */
+  private Set<Bytes> timedHolds = Set.of();
 
   public TransactionOverlay(Function<Bytes, VersionedValue> store) {
     this.store = store;
@@ -25,7 +28,7 @@ public final class TransactionOverlay {
   /** Does what {@link OpEvaluator#apply} would, though the step's cell may be only an outline. */
   public OpEvaluator.Step apply(Op op) {
     Bytes key = op.key();
-    if (hasVoidedAHold && writes.containsKey(key) && writes.get(key).isVoidedHold()) {
+    if (timedHolds.contains(key) && writes.get(key).isVoidedHold()) {
       // Its money goes back only after the commit, so this would see it, or make it vanish.
       return new OpEvaluator.Failed(OpFailure.IS_A_HOLD);
     }
@@ -47,9 +50,19 @@ public final class TransactionOverlay {
     OpEvaluator.Step step = OpEvaluator.apply(op, before);
     if (step instanceof OpEvaluator.Held(VersionedValue after, _)
         && after.version() != before.version()) {
+      if (timedHolds.contains(key)
+          && before.isHold()
+          && !after.isHold()
+          && !(op instanceof Op.Persist)) {
+        // If its time has passed, its money is due to go back.
+        return new OpEvaluator.Failed(OpFailure.IS_A_HOLD);
+      }
       drafts.remove(key);
       writes.put(key, after);
-      hasVoidedAHold |= after.isVoidedHold();
+      if (after.isHold() && (after.isVoidedHold() || !after.expiry().equals(before.expiry()))) {
+        timedHolds = timedHolds.isEmpty() ? new HashSet<>() : timedHolds;
+        timedHolds.add(key);
+      }
     }
     return step;
   }

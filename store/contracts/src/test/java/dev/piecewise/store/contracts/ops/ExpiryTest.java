@@ -103,6 +103,24 @@ class ExpiryTest {
     }
   }
 
+  /** B2099. No clock is at hand to tell whether the new time has passed. */
+  @Test
+  void aHoldIsNotReplacedByTheTransactionThatGivesItATime() {
+    run(set(HOLD, "5"), new Op.ReturnAt(HOLD, EXPIRY));
+    for (Op timing :
+        List.of(
+            new Op.ReturnAt(HOLD, EXPIRY.movedTo(1)),
+            new Op.ExpireAt(HOLD, 1),
+            new Op.Expire(HOLD, 1, Op.Expire.When.ALWAYS))) {
+      for (Op later : List.of(set(HOLD, "7"), new Op.Delete(HOLD), new Op.Erase(HOLD))) {
+        assertThat(OpEvaluator.run(List.of(timing, new Op.Add(HOLD, -1, 0), later), this::cell))
+            .isEqualTo(new OpEvaluator.FailedAt(2, OpFailure.IS_A_HOLD));
+        assertThat(OpEvaluator.run(List.of(timing, new Op.Persist(HOLD), later), this::cell))
+            .isNotInstanceOf(OpEvaluator.FailedAt.class);
+      }
+    }
+  }
+
   /** B892. */
   @Test
   void aHoldWaitsForATargetThatEndsNoLaterButNotForOneThatWaitsForIt() {
