@@ -62,6 +62,21 @@ Idle time now counts as the job's own, since nobody took it. Busy loops leave no
 - **Keeping searches off the clusters' cores.** They take 19,000 s of CPU, and clusters reserve about 37,000 core-seconds, so the run would take at least 29 minutes with perfect packing. Users' nodes hardly noticed such neighbours.
 - **Resending large parts less.** A coordinator resends a part after 100 ms of silence, whatever its size: 10 to 23 times in those six writes. Its cost was not measured.
 
+## The two tests that failed CI, checked again
+
+Someone who had not written their repairs read them and tried them.
+
+**`BeyondRedisTest`, the limit of 8 MiB.** The cause was the withdrawal above: the test is about sizes, and sent its `MSET` once. Its first repair sent again after any refusal, and that was weaker.
+With a planted refusal of the first large `MSET`, at once and in the usual words, it passed. It now uses `Requests.untimed`, and fails on that plant: "0.049 s, which only a withdrawal excuses".
+Only the first try is judged so, since a node that has just stalled may rightly refuse at once. Some try must still succeed within its 1.5 s.
+The time itself is held by `DeadlinesTest` and `CallDeadlinesTest` in virtual time, and by `DefaultSettingsTest` on real processes. Each of those has one try.
+
+**`FullDisksTest`.** It read `status` at one instant, and a node near its limit is full and has room by turns, as merges free space. [Its first repair](suite-time.md#a-test-of-full-disks-that-raced) allowed for one node with room, but still read once, in three tests.
+The first now takes readings, each after a refusal, until `status` and the metrics all show the full disks. The second waits for one status in which a disk is full and no shard is. The third judges the first status in which the shard has a leader.
+The replies to its `TXN` and `EXEC` still have one try, amid an unbroken spell of refusals.
+
+[The other tests](tests-under-stalls.md) were then read for the same mistakes, and run under stalls.
+
 ## Why `DurabilityTest` is so costly
 
 One case took 98 s on three cores. Of its nodes' CPU time, 104 s went to the two compilers and 73 s to the loops. The three lives of the cluster took 17, 23 and 50 s.

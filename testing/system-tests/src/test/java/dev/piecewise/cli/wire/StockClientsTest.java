@@ -2,6 +2,7 @@ package dev.piecewise.cli.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.cli.Requests;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Slots;
@@ -30,6 +31,7 @@ import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.RedisProtocol;
 import redis.clients.jedis.Transaction;
+import redis.clients.jedis.exceptions.JedisDataException;
 
 /** Redis's own tools and the usual libraries, unchanged, against a cluster. */
 class StockClientsTest {
@@ -130,7 +132,8 @@ class StockClientsTest {
           () -> {
             try (Jedis jedis = jedis(node, protocol)) {
               for (int done = 0; done < 25; ) {
-                done += transferOne(jedis) ? 1 : 0;
+                Ending ending = Requests.untimed(() -> transferOne(jedis), Ending.REFUSED::equals);
+                done += ending == Ending.COMMITTED ? 1 : 0;
               }
             }
             return null;
@@ -190,15 +193,27 @@ class StockClientsTest {
     assertThat(Programs.run(folder, "", command)).contains("node-redis works");
   }
 
+  private enum Ending {
+    COMMITTED,
+    TOUCHED,
+    REFUSED
+  }
+
   /** Reads, then writes what it read, so only WATCH keeps the sum. */
-  private static boolean transferOne(Jedis jedis) {
-    jedis.watch("alice", "bob");
-    long alice = Long.parseLong(jedis.get("alice"));
-    long bob = Long.parseLong(jedis.get("bob"));
-    try (Transaction transaction = jedis.multi()) {
-      transaction.set("alice", Long.toString(alice - 1));
-      transaction.set("bob", Long.toString(bob + 1));
-      return transaction.exec() != null;
+  private static Ending transferOne(Jedis jedis) {
+    try {
+      jedis.watch("alice", "bob");
+      long alice = Long.parseLong(jedis.get("alice"));
+      long bob = Long.parseLong(jedis.get("bob"));
+      try (Transaction transaction = jedis.multi()) {
+        transaction.set("alice", Long.toString(alice - 1));
+        transaction.set("bob", Long.toString(bob + 1));
+        return transaction.exec() == null ? Ending.TOUCHED : Ending.COMMITTED;
+      }
+    } catch (JedisDataException failure) {
+      assertThat(failure).hasMessageStartingWith("REFUSED ");
+      jedis.unwatch();
+      return Ending.REFUSED;
     }
   }
 

@@ -1,0 +1,45 @@
+# Tests under stalls, and read for races
+
+**The problem.** Three runs of CI each failed one test of about 3,600, and two of those tests were new. So the tests on real processes that are new or changed since 0.2.0 ran under
+[`stall-tests`](../testing/runner/stall-tests), and someone who had not written them read them. The script finds wide races. Reading found the narrow ones.
+
+## Failures under stalls
+
+Single threads were late by 50 to 800 ms.
+
+| Test | What happened | Verdict |
+|---|---|---|
+| `DefaultSettingsTest.aLongRedissonBatchRunsOnce` | The batch was refused from `counter531` on | The stalls break its assumption. It is about time: a batch must end in the 2.25 s after which a node refuses the rest, lest Redisson resend it. Dozens of stalls fell in that time. Without them it took 0.39 s, in one run. It keeps its one try |
+| `StockClientsTest.jedisWatchLoopsLoseNoUpdate`, both protocols | An `EXEC` on the two contended keys got `-REFUSED` | A race in the test, which is about lost updates. A transfer now begins again after a withdrawal. A prompt refusal or a doubt still fails it |
+
+## Races that reading found
+
+| Test | The race | Now |
+|---|---|---|
+| `GuardedResendsTest` | The proxy closes the client before it passes the first copy on. So the count could be read after the second copy and before the first. With that thread 0.5 s late, it read 1 in place of 2 | It waits for the node's lost reply, and passes with that delay |
+| `FencedIdsAfterRecoverTest.aRecoveryThatLosesNothing…` | It took a healthy follower to have every write. One counts as healthy while it is 4 s behind, and applies entries before it has synced them | Node 0 is killed before the last writes, so their majority needs node 2 |
+| `StreamsTest`, two tests | They assumed the order of transactions that only add, which [is not promised](../docs/history.md#ids-and-order) | A read between them fixes the order |
+| `BootstrapTest.aFolderOfAnEarlierFoundingIsNeverMixedIn` | It connected after a line of the log that does not show that the node listens | It waits for the line that does |
+| `CopiedClusterTest.aTrialRestore…` | It would have sent a `GETSET` again after a doubt, and then read its own write | A `GET` and a `SET` |
+| `FullDisksTest` | The same with the count that a `DEL` returns. [And `status` at one instant](unsteady-tests.md#the-two-tests-that-failed-ci-checked-again) | It reads the key before and after |
+| `BeyondRedisTest` | Three pipelines, of up to 98 MiB of replies, had one try | Each begins again on new keys, only after a withdrawal |
+| `AbsurdPeerTest`, `DamageTest`, `DuplicateIdTest`, `HostileClientsTest` | A command was sent once, most often just after a fault, or its reply was ignored | `insist` |
+| `BlockedKeysTest`, `CopiedClusterTest`, `FoundingTest`, `MonitoringToolsTest` | A status or a metric at one instant | They wait for it |
+
+Only the first was made to fail. Reading also showed that `StreamsTest` compared no trim with Redis, since each `XTRIM` had a bound that both refuse.
+
+## What keeps one try
+
+A stall of 1.5 s can fail these, and they stay so.
+
+- **They are about time:** `DefaultSettingsTest`, the bystander of `HostileClientsTest`, the appends of `BeyondRedisTest`, and the 25 s that `GateTest` gives an endless search.
+- **They cannot be repeated:** stock clients' scripts and `INCR`s, `SameAsRedisTest`'s `DEL` and `INCRBYFLOAT`, and an `XTRIM` whose count is compared.
+
+## What was read
+
+| Where | Classes |
+|---|---|
+| The wire | `BeyondRedisTest`, `DefaultSettingsTest`, `GuardedResendsTest`, `HostileClientsTest`, `JavaClientTest`, `MonitoringToolsTest`, `SameAsRedisTest`, `StockClientsTest`, `StreamsTest` |
+| The checker and `bench` | `CountedEntriesTest`, `DemoAndBenchTest`, `GateTest`, `IsrExampleTest` with its `OnDisksTest`, `OvertimeTest` |
+| The operator's verbs | `AbsurdPeerTest`, `BlockedKeysTest`, `BootstrapTest`, `BrokenLinkTest`, `CopiedClusterTest`, `CpuAffinityTest`, `DamageTest`, `DuplicateIdTest`, `FencedIdsAfterRecoverTest`, `FormerFoldersTest`, `FoundingTest`, `FullDisksTest` |
+| Only the changed parts | `CertificateLifeTest`, `ChangedMembersTest`, `ConformTest`, `CursorKeyTest`, `DistTest`, `FailClosedTest`, `FailedFoundingTest`, `FormerReplicasTest`, `LauncherTest` |
