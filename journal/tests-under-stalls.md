@@ -10,7 +10,7 @@ Single threads were late by 50 to 800 ms.
 | Test | What happened | Verdict |
 |---|---|---|
 | `DefaultSettingsTest.aLongRedissonBatchRunsOnce` | The batch was refused from `counter531` on | The stalls break its assumption. It is about time: a batch must end in the 2.25 s after which a node refuses the rest, lest Redisson resend it. Dozens of stalls fell in that time. Without them it took 0.39 s, in one run. It keeps its one try |
-| `StockClientsTest.jedisWatchLoopsLoseNoUpdate`, both protocols | An `EXEC` on the two contended keys got `-REFUSED` | A race in the test, which is about lost updates. A transfer now begins again after a withdrawal. A prompt refusal or a doubt still fails it |
+| `StockClientsTest.jedisWatchLoopsLoseNoUpdate`, both protocols | An `EXEC` on the two contended keys got `-REFUSED` | A race in the test, which is about lost updates. A transfer now begins again after a withdrawal. A prompt refusal or a doubt still fails it. With threads late by 1.55 to 1.8 s, it passed through 26 withdrawals |
 
 ## Races that reading found
 
