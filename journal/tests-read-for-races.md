@@ -1,0 +1,59 @@
+# Tests read for races
+
+**The problem.** CI refused three submissions, each for one test of about 3,600, and two of those tests were new.
+Stalls find few narrow races, so the tests that are new or changed since c8f9d869 were also read, by someone who had not written them, beside the code that they drive.
+This page covers the operators' tests from G to Z, and the tests of other modules that use threads, sockets or clocks.
+
+## Races that were closed
+
+Only the first was seen to fail. The others are from reading.
+
+| Test | The race | The change |
+|---|---|---|
+| `RelayTest.aNodeOffersOnly…` | It sought once. A relay drops a search after 500 ms, and its first dial comes in a cold JVM. With the dial held for 600 ms, the test failed | It seeks again as a node does, within the same 10 s, and passes with the dial held |
+| `UncertainOutcomeTest.aWriteWithinAShard…` | It took the first leader for the leader seconds later. And a payer stopped at any refusal, even one from before the pause | The lead is pinned, and seen just before the pause. Until then a payer sends its id again |
+| `NewWitnessRecoveryTest.survivorsThatRestart…` | `resume` came as soon as the nodes listened. It passes over a node that has not read its topology, and gives the witnesses only 10 s | It first waits for every lease |
+| `GuardTest.aRestoredCluster…` | It sent `INCR` again after a doubt, and expected one increment | It sends `SET`, and reads the value |
+| `LeaseTest`, `GrownClusterTest`, `OldDisksTest` | One `status` had to have the right diagnosis. A node that is 2 s late shows as down, and is blamed | The first status that all nodes have answered must have it |
+| `UncertainOutcomeTest.halfATransferIsNeither…` | One `status` had to count three ids. A shard counts none while its lead changes hands | The first status in which all shards serve must count them |
+| `WitnessTest.eachIsReplaced…` | One `status` had to reach a witness that had just started, within 3 s | It waits for that text |
+| `restarted-originals.py` | It broke if `status --connect` printed nothing, as when node 0 is 2 s late | `Machines.status` asks again |
+
+## Under stalls
+
+| Tests | Stalls | Failed |
+|---|---|---|
+| 78 of the runtime and the audit, five times | Threads, 50 to 800 ms | None. So stalls missed the race of `RelayTest` |
+| 74, half of them of the runtime, and most new ones on real processes | JVMs and disks, 200 to 1,000 or 1,300 ms | None |
+| The changed system tests of this page, before these changes | Threads, 50 to 800 ms | One, below |
+
+`SlowNodeTest.soDoesTheDirectorysFirstNode…` waited in vain for a node with syncs of 300 ms to be named slow. Its leads had left, and the dead node had been replaced.
+A node is slow only at four times its peers' second worst second of the last ten, so that a cluster that is slow all over has no slow node. The stalls gave every peer such seconds.
+**So the stall breaks the test's assumption, that the other nodes are well.** That is from the code, since no log has the peers' delays. The test is unchanged.
+
+## Times that stay strict
+
+| Test | Assumes |
+|---|---|
+| `WitnessTest`, where every write must succeed for 12 s | No stall of 1.5 s. That a lost witness stops nothing is the promise |
+| `RevocationTest.…InTheLeaseThatOutlastsTheWitness` | The verb and the logins end within the 9 s that are left of a lease |
+| `LeaseTest.aStartWaits…` | A node starts within 12 s of its witness |
+| `StaleRecordTest`, `OldDisksTest.twoOldDisks…` | A node makes two marks in 4 or 5 s. It makes one a second |
+| `OldFoldersTest.undatedIds…` | A write commits within 4 s |
+
+## Suspicions that were wrong
+
+- **A kill between a sync and its note in the run file** would spoil a proved start. But a log may end one block after the noted one.
+- **A slow witness** would leave a disk two marks ahead at a kill. But a node makes a mark only once a quorum has the last.
+- **`StatementsTest` moves a shard while the balancer may.** The directory holds such a request up, and does not refuse it.
+- **`RangeTransferTest` copies an open store.** It first waits until the file is ingested, and the files do not overlap, so nothing is merged.
+- **The scripts of the known issues** depend on races, but the runner fails no run for any verdict of theirs.
+
+## What was read
+
+- **Whole:** `GrownClusterTest`, `GuardTest`, `LeadsTest`, `LeaseTest`, `MissedStartTest`, `NewWitnessRecoveryTest`, `OldDisksTest`, `OldFoldersTest`, `ProvedStartsTest`, `RestartedOriginalsTest` with its script, `RevocationTest`, `StaleRecordTest`, `StatementsTest`, `UncertainOutcomeTest`, `VolumeTest` and `WitnessTest`.
+- **Their changes:** `GenerationTest`, `HostListTest`, `LoadingTest`, `LocalRestartTest`, `MovedPeerTest`, `OnlineBackupTest`, `OutageReportingTest`, `PeerNameTest`, `PlacementTest`, `RecoverTest`, `RecoveredUsersTest`, `RemovedPeerTest`, `RestoreTest`, `RollingUpgradeTest`, `SecretTest`, `ShardReconciliationTest`, `SlowNodeTest`, `StatusPageTest`, `StatusTest`, `SurvivingReplicasTest`, `SurvivorInMidCopyTest` and `VerbsTest`.
+- **Other modules, whole:** `ClusterClockTest`, `FamilyFilterTest`, `FounderCensusTest`, `HaltTest`, `MachineServerTest`, `OnDisksTest`, `OrderedLinksOnNodesTest`, `PeerLinkTest`, `RangeTransferTest`, `RelayTest`, `RpcTest`, `SimulateTest`, `SweepTest`, `TimerInterrupterTest` and `WritePaceTest`.
+- **Other modules, their changes:** `FamilyCacheTest`, `LargeLedgerTest`, `LedgerTest`, `RemoteLinkTest`, `SharedLogTest`, `SpaceReclaimerTest` and `WorkerTest`.
+
+The changes of the other modules' remaining tests were only searched for threads, sockets, clocks and unseeded randomness.
