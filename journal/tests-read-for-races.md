@@ -25,11 +25,13 @@ Only the first was seen to fail. The others are from reading.
 |---|---|---|
 | 78 of the runtime and the audit, five times | Threads, 50 to 800 ms | None. So stalls missed the race of `RelayTest` |
 | 74, half of them of the runtime, and most new ones on real processes | JVMs and disks, 200 to 1,000 or 1,300 ms | None |
-| The changed system tests of this page, before these changes | Threads, 50 to 800 ms | One, below |
+| The changed system tests of this page, before these changes | Threads, 50 to 800 ms | Two, below |
 
 `SlowNodeTest.soDoesTheDirectorysFirstNode…` waited in vain for a node with syncs of 300 ms to be named slow. Its leads had left, and the dead node had been replaced.
+`SlowNodeTest.aNodeThatIsShortOfCpuTime…` waited in vain too, for a node that is stopped for 90 ms in every 100.
 A node is slow only at four times its peers' second worst second of the last ten, so that a cluster that is slow all over has no slow node. The stalls gave every peer such seconds.
-**So the stall breaks the test's assumption, that the other nodes are well.** That is from the code, since no log has the peers' delays. The test is unchanged.
+**So the stall breaks both tests' assumption, that the other nodes are well.** That is from the code, since no log has the peers' delays. The tests are unchanged.
+The second has the smaller margin. Of two peers the worse counts, so it fails if either is some 20 ms late in two seconds of every ten, for a whole minute.
 
 ## Times that stay strict
 
