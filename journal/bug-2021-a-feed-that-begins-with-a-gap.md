@@ -9,11 +9,18 @@
 Two shards that share no transaction have nothing but clocks to compare their pasts by. So that a wrong clock hides nothing:
 
 - What is left out is a prefix of the feed's serial order. The output is still a closed cut and all that follows it, whatever clocks do. A feed from a cursor leaves nothing out.
-- Nothing is left out that committed after its shard first answered the reader.
+- Nothing is left out if a log begins in the future, or that the clocks' known difference could explain.
 - `feed` says how many it left out, and gives the cursor before them.
 - Each answer carries its leader's clock. If two differ by over 250 ms beyond the round trips, nothing is left out, and `feed` says that it cannot tell from when it is complete.
 
-**What is left.** A clock that was behind, and has been put right or has lost the lead, cannot be seen. Its shard's oldest lines may then be among those that are counted and left out.
+**Two mistakes in the first fix,** which an independent test found:
+
+| | What happened | Cause | Now |
+|---|---|---|---|
+| B2145 | A busy cluster's first feed still began with gaps | Whatever a shard committed after its own first answer was let through, though others did not log yet | That rule is gone. It was to guard against a clock that had been ahead, which now shows as a log that begins in the future |
+| B2146 | With one clock 200 ms behind, 17 to 27 payments that every shard had kept were left out | Clocks within 250 ms were compared with no margin | The measured difference is the margin, on both sides of the time that is printed |
+
+**What is left.** While the clocks differ, the lines from before the printed time may have gaps. A clock that was behind, and has been put right or has lost the lead, cannot be seen. Its shard's oldest lines may then be among those that are counted and left out.
 
 | Not chosen | Why |
 |---|---|

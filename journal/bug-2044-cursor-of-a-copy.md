@@ -7,6 +7,8 @@
 **Fix.** It also covers the [fork](bug-2012-client-of-a-copy-pays-in-the-original.md), in the feed and in a backup. A cluster that never forked sums what it always did, so earlier releases' cursors open there.
 `feed` and `backup` wait until a node can name the fork, and a running reader follows no address to another one.
 
+An independent test then led a running reader to a copy that had taken over its original's client addresses (B2157). The reader compared the fork only when it learnt new addresses. It now does so on each connection, and takes such a node for one that is down. `OperatorsTest` has the rule.
+
 **Other ways.** Summing the generation would also tell apart a copy at its original's addresses. But cursors outlast a `recover` that gives up nothing, and that would end them.
 
 **Cost.** A cursor from before the copy was made does not open on the copy, nor on a cluster that has moved most of its nodes at once.

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -33,6 +34,7 @@ final class BackupConnections implements AutoCloseable {
   private static final double FIRST_SHARE = 0.2;
 
   private final ClusterConfig config;
+  private final OptionalLong fork;
   private final int node;
   private final ClusterSecret secret;
   private final int rowsPerSecond;
@@ -47,9 +49,10 @@ final class BackupConnections implements AutoCloseable {
   /** After a failure the node is left alone for as long as that took, or each call would wait. */
   private volatile long avoidedUntilNanos = System.nanoTime();
 
-  BackupConnections(ClusterConfig config, int node, ClusterSecret secret, int rowsPerSecond) {
+  BackupConnections(ClusterSnapshot cluster, int node, ClusterSecret secret, int rowsPerSecond) {
     this.node = node;
-    this.config = config;
+    config = cluster.config();
+    fork = cluster.fork();
     this.secret = secret;
     this.rowsPerSecond = rowsPerSecond;
   }
@@ -108,7 +111,7 @@ final class BackupConnections implements AutoCloseable {
     long began = System.nanoTime();
     Client client = idle.poll();
     try {
-      client = client == null ? Operators.connect(config, node, secret, SILENCE) : client;
+      client = client == null ? Operators.connect(config, fork, node, secret, SILENCE) : client;
       Reply reply = client.call(command);
       idle.add(client);
       if (reply instanceof Reply.Failure(String text) && text.contains("PIECEWISE")) {

@@ -71,7 +71,7 @@ final class BackupRouter implements AutoCloseable {
           connections
               .computeIfAbsent(
                   known.config().node(replica.node()).client(),
-                  _ -> new BackupConnections(known.config(), replica.node(), secret, rowsPerSecond))
+                  _ -> new BackupConnections(known, replica.node(), secret, rowsPerSecond))
               .ask(
                   BackupRelay.command(
                       replica.shard(), subscriber, subscriber + number, slot, query),

@@ -173,9 +173,7 @@ public final class FeedCommand implements Callable<Integer> {
           var _ = replies.submit(() -> exchange(call, router));
         }
         Backup.Reply reply = replies.take().get();
-        if (clocks.disagree()) {
-          protocol.start().distrustClocks();
-        }
+        protocol.start().noteSkew(clocks.skewMillis());
         protocol.accept(
             reply,
             entry -> {

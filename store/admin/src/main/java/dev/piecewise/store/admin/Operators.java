@@ -6,6 +6,7 @@ import dev.piecewise.runtime.net.Endpoints;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Dialler;
 import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.identity.generation.Generation;
 import dev.piecewise.store.node.Address;
 import dev.piecewise.store.node.ClusterConfig;
 import dev.piecewise.store.node.Connectivity;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import javax.net.ssl.SSLContext;
@@ -93,11 +95,18 @@ public final class Operators {
    */
   public static Client connect(
       ClusterConfig config, int node, ClusterSecret secret, Duration silence) throws IOException {
+    return connect(config, OptionalLong.empty(), node, secret, silence);
+  }
+
+  /** The same, where a copy of the cluster counts as another. */
+  static Client connect(
+      ClusterConfig config, OptionalLong fork, int node, ClusterSecret secret, Duration silence)
+      throws IOException {
     Address address = config.node(node).client();
     Client client = logIn(address, config.connectivity(), secret, silence);
     try {
       if (client.call("PIECEWISE", "CONFIG") instanceof Reply.Bulk(String json)
-          && config.matches(Json.readReply(json, ClusterConfig.class).identity())) {
+          && isOf(config, fork, json)) {
         return client;
       }
       throw new IOException("the node at " + address + " does not say that it is of this cluster");
@@ -105,6 +114,15 @@ public final class Operators {
       client.close();
       throw failure;
     }
+  }
+
+  /** Judges a node's reply to {@code PIECEWISE CONFIG}. */
+  static boolean isOf(ClusterConfig config, OptionalLong fork, String reply) {
+    record Fork(String fork) {}
+    return config.matches(Json.readReply(reply, ClusterConfig.class).identity())
+        && (fork.isEmpty()
+            || Generation.nameOf(fork.getAsLong())
+                .equals(Json.readReply(reply, Fork.class).fork()));
   }
 
   /**

@@ -13,6 +13,8 @@ import java.util.Optional;
  * read it.
  */
 final class NodeList {
+  private record Lists(List<String> beforeServing, List<String> whileServing) {}
+
   private final ClusterConfig config;
   private final ConfigSource configSource;
   private final int self;
@@ -20,7 +22,9 @@ final class NodeList {
   /** The first topology, if the operator has since given most nodes other addresses. */
   private Topology outdated;
 
-  private volatile List<String> addresses = List.of();
+  private boolean hasMoved;
+
+  private volatile Lists lists = new Lists(List.of(), List.of());
 
   NodeList(ClusterConfig config, ConfigSource configSource, int self) {
     this.config = config;
@@ -28,9 +32,13 @@ final class NodeList {
     this.self = self;
   }
 
-  /** Empty while the node has no topology, or may be part of a copy. */
-  List<String> addresses() {
-    return addresses;
+  /**
+   * Empty while the node has no topology, or may be part of a copy.
+   *
+   * @param isServing if it is, and at its old address, then it was its description that was stale
+   */
+  List<String> addresses(boolean isServing) {
+    return isServing ? lists.whileServing() : lists.beforeServing();
   }
 
   void learn(Topology topology) {
@@ -38,21 +46,26 @@ final class NodeList {
     if (outdated == null && !topology.equals(Topology.NONE)) {
       outdated =
           configSource == ConfigSource.OPERATOR && peers.differInMost() ? topology : Topology.NONE;
+      hasMoved = peers.differIn(self);
     }
-    addresses =
+    lists =
         peers.differInMost() && peers.differIn(self)
-            ? List.of()
-            : topology.members().stream()
-                .filter(member -> member.role() != ClusterMember.Role.REMOVED)
-                .flatMap(member -> addressOf(member).stream())
-                .toList();
+            ? new Lists(List.of(), List.of())
+            : new Lists(addressesIn(topology, true), addressesIn(topology, hasMoved));
+  }
+
+  private List<String> addressesIn(Topology topology, boolean mayBeCopy) {
+    return topology.members().stream()
+        .filter(member -> member.role() != ClusterMember.Role.REMOVED)
+        .flatMap(member -> addressOf(member, mayBeCopy ? outdated : Topology.NONE).stream())
+        .toList();
   }
 
   /** An entry that is as it was at the founding cannot be newer than any description. */
-  private Optional<String> addressOf(ClusterMember member) {
+  private Optional<String> addressOf(ClusterMember member, Topology doubted) {
     boolean isOutdated =
         member.epoch() == ShardMap.FOUNDING
-            || outdated
+            || doubted
                 .member(member.id())
                 .filter(it -> it.addresses().equals(member.addresses()))
                 .isPresent();

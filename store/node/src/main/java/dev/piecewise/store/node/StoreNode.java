@@ -289,7 +289,7 @@ public final class StoreNode implements AutoCloseable {
     node.start(nodeWiring.machines());
     diskSampler = new DiskSampler(node, folder, () -> monitor.sample().flatMap(NodeStatus::map));
     monitor.watchLease(() -> !identity.holdsLease());
-    monitor.watchNodes(nodeList::addresses);
+    monitor.watchNodes(() -> nodeList.addresses(monitor.readiness() == Readiness.READY));
     // Its replicas catch up meanwhile.
     JitWarmup.runIfItWasBusy(folder);
     if (JitWarmup.wasBusy(folder)) {

@@ -18,10 +18,10 @@ class NodeListTest {
     var list = new NodeList(described("x", "y", "z"), ConfigSource.OPERATOR, 0);
 
     list.learn(FOUNDED);
-    assertThat(list.addresses()).isEmpty();
+    assertThat(list.addresses(true)).isEmpty();
 
     list.learn(with(FOUNDED, 0, "x"));
-    assertThat(list.addresses()).containsExactly("x:1", "y:1", "z:1");
+    assertThat(list.addresses(true)).containsExactly("x:1", "y:1", "z:1");
   }
 
   @Test
@@ -31,10 +31,10 @@ class NodeListTest {
     list.learn(copied);
 
     list.learn(with(copied, 0, "x"));
-    assertThat(list.addresses()).containsExactly("x:1", "y:1", "z:1");
+    assertThat(list.addresses(true)).containsExactly("x:1", "y:1", "z:1");
 
     list.learn(with(with(with(copied, 0, "x"), 1, "v"), 3, "w"));
-    assertThat(list.addresses()).containsExactly("x:1", "v:1", "z:1", "w:1");
+    assertThat(list.addresses(true)).containsExactly("x:1", "v:1", "z:1", "w:1");
   }
 
   @Test
@@ -43,18 +43,28 @@ class NodeListTest {
 
     list.learn(with(FOUNDED, 1, "d"));
 
-    assertThat(list.addresses()).containsExactly("x:1", "y:1", "c:1");
+    assertThat(list.addresses(false)).containsExactly("x:1", "y:1", "c:1");
   }
 
   @Test
   void otherwiseALoggedAddressCountsForMoreThanTheDescription() {
     var restarted = new NodeList(described("a", "b", "c"), ConfigSource.OPERATOR, 0);
     restarted.learn(with(FOUNDED, 1, "y"));
-    assertThat(restarted.addresses()).containsExactly("a:1", "y:1", "c:1");
+    assertThat(restarted.addresses(true)).containsExactly("a:1", "y:1", "c:1");
 
     var joined = new NodeList(described("a", "b", "c"), ConfigSource.JOIN, 2);
     joined.learn(with(with(FOUNDED, 0, "x"), 1, "y"));
-    assertThat(joined.addresses()).containsExactly("x:1", "y:1", "c:1");
+    assertThat(joined.addresses(true)).containsExactly("x:1", "y:1", "c:1");
+  }
+
+  /** B2156. */
+  @Test
+  void alsoOnceMostOthersHaveMovedOneByOne() {
+    var list = new NodeList(described("a", "b", "c"), ConfigSource.OPERATOR, 0);
+
+    list.learn(with(with(FOUNDED, 1, "y"), 2, "z"));
+
+    assertThat(list.addresses(true)).containsExactly("a:1", "y:1", "z:1");
   }
 
   private static Topology with(Topology topology, int node, String host) {

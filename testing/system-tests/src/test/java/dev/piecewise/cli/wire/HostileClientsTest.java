@@ -2,6 +2,7 @@ package dev.piecewise.cli.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.cli.Await;
 import dev.piecewise.cli.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,6 +72,8 @@ class HostileClientsTest {
     for (RawClient client : mob) {
       client.close();
     }
+    // Else the node could evict them in the next test.
+    Await.until("the node has closed them", () -> info("connected_clients"), it -> it == 1);
     cluster.awaitHealthy();
   }
 
@@ -200,8 +203,12 @@ class HostileClientsTest {
   }
 
   private static long evicted() throws IOException {
+    return info("evicted_clients");
+  }
+
+  private static long info(String field) throws IOException {
     try (var client = new RawClient(cluster.port(0))) {
-      return Long.parseLong(client.call("INFO").replaceAll("(?s).*evicted_clients:(\\d+).*", "$1"));
+      return Long.parseLong(client.call("INFO").replaceAll("(?s).*" + field + ":(\\d+).*", "$1"));
     }
   }
 

@@ -198,12 +198,11 @@ final class FeedMerger {
       }
     }
     long millis = log.millis();
-    boolean isNew = log.hasPassedFirstEnd();
     log.pass();
     if (!lead.isEmpty()) {
       start.passedUntold(millis);
     } else if (!transaction.isEmpty()) {
-      entryOf(transaction).filter(_ -> start.admits(millis, isNew)).ifPresent(sink);
+      entryOf(transaction).filter(_ -> start.admits(millis)).ifPresent(sink);
     }
     return true;
   }

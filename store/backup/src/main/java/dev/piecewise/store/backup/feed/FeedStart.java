@@ -7,13 +7,19 @@ import java.util.Optional;
  * From when a feed without a cursor is complete. The shards' logs reach back unequally, and the
  * transactions from before the shortest begins are left out, since they would have gaps.
  *
- * <p>Only clocks can tell which those are. So they are a prefix of the feed's order, they had all
- * committed when the reader came, and a cursor leads to them. If the clocks are seen to disagree,
- * no more is left out.
+ * <p>Only clocks can tell which those are. So they are a prefix of the feed's order, and a cursor
+ * leads to them. What the clocks' differences could explain is not left out, and nothing is if they
+ * differ by much.
  */
 public final class FeedStart {
-  private long completeAfterMillis = Long.MIN_VALUE;
-  private boolean trustsClocks = true;
+  private static final long MOST_SKEW_MILLIS = 250;
+
+  private long completeAfterMillis = Long.MIN_VALUE / 2;
+
+  /** The latest that any leader's clock has shown. */
+  private long nowMillis = Long.MIN_VALUE / 2;
+
+  private long skewMillis;
   private boolean isReached;
   private long leftOut;
 
@@ -22,7 +28,9 @@ public final class FeedStart {
 
   /** The feed has every transaction that was sent later. Empty if the clocks cannot tell. */
   public Optional<Instant> completeAfter() {
-    return trustsClocks ? Optional.of(Instant.ofEpochMilli(completeAfterMillis)) : Optional.empty();
+    return trustsClocks()
+        ? Optional.of(Instant.ofEpochMilli(completeAfterMillis + skewMillis))
+        : Optional.empty();
   }
 
   /** How many transactions lie between {@link #earliest} and the first entry. */
@@ -34,8 +42,13 @@ public final class FeedStart {
     return earliest;
   }
 
-  public void distrustClocks() {
-    trustsClocks = false;
+  /** See {@link LeaderClocks#skewMillis}. */
+  public void noteSkew(long millis) {
+    skewMillis = millis;
+  }
+
+  void noteClock(long millis) {
+    nowMillis = Math.max(nowMillis, millis);
   }
 
   /** A batch of this time cannot be told, since what comes before it is not kept. */
@@ -47,14 +60,15 @@ public final class FeedStart {
     earliest = cursor;
   }
 
-  /**
-   * Whether to tell the next transaction.
-   *
-   * @param isNew whether it has committed since its shard first answered
-   */
-  boolean admits(long millis, boolean isNew) {
-    isReached |= isNew || !trustsClocks || millis >= completeAfterMillis;
+  /** Whether to tell the next transaction. */
+  boolean admits(long millis) {
+    isReached |= !trustsClocks() || millis >= completeAfterMillis - skewMillis;
     leftOut += isReached ? 0 : 1;
     return isReached;
+  }
+
+  /** A log that begins in the future had a clock that was ahead. */
+  private boolean trustsClocks() {
+    return skewMillis <= MOST_SKEW_MILLIS && completeAfterMillis <= nowMillis + MOST_SKEW_MILLIS;
   }
 }

@@ -2,8 +2,6 @@ package dev.piecewise.store.backup.feed;
 
 /** Compares the clocks of the shards' leaders, by way of the reader's own elapsed time. */
 public final class LeaderClocks {
-  private static final long SLACK_MILLIS = 250;
-
   /** Some clock is at least so far ahead of the reader's time, and some at most so far. */
   private long greatestOffset = Long.MIN_VALUE / 2;
 
@@ -15,8 +13,8 @@ public final class LeaderClocks {
     leastOffset = Math.min(leastOffset, millis - askedAt);
   }
 
-  /** A slow answer never makes it so. */
-  public synchronized boolean disagree() {
-    return greatestOffset - leastOffset > SLACK_MILLIS;
+  /** Two of them differ by at least so much. A slow answer never raises it. */
+  public synchronized long skewMillis() {
+    return Math.max(0, greatestOffset - leastOffset);
   }
 }

@@ -38,22 +38,41 @@ class FeedStartTest {
         .containsExactly(20L, 30L, 50L, 60L);
   }
 
+  /** B2145. The reader's own first call turns the second shard's log on, and comes late. */
   @Test
-  void aClockThatWasAheadHidesNothingThatCommitsOnceTheReaderHasCome() {
+  void whatOneShardCommitsBeforeAnotherHasAnsweredIsLeftOut() {
+    logs.getFirst().subList(1, 4).clear();
+    FeedProtocol feed = feedAfter(Optional.empty());
+    feed.accept(replyTo(feed.callsAfter(0).getFirst()), _ -> {});
+    logs.getFirst().addAll(List.of(20L, 30L, 60L));
+
+    assertThat(read(feed)).containsExactly(50L, 60L);
+  }
+
+  /** B2146. */
+  @Test
+  void whatAClockThatIsALittleBehindCouldExplainIsNot() {
+    FeedProtocol feed = feedAfter(Optional.empty());
+    feed.start().noteSkew(15);
+
+    assertThat(read(feed)).containsExactly(30L, 50L, 60L);
+    assertThat(feed.start().completeAfter()).contains(Instant.ofEpochMilli(55));
+  }
+
+  @Test
+  void aClockThatWasAheadHidesNothing() {
     logs.get(1).clear();
     logs.get(1).add(1_000_000L);
     FeedProtocol feed = feedAfter(Optional.empty());
-    assertThat(read(feed)).isEmpty();
-    assertThat(feed.start().leftOut()).isEqualTo(3);
 
-    logs.get(0).add(70L);
-    assertThat(read(feed)).containsExactly(70L);
+    assertThat(read(feed)).containsExactly(20L, 30L, 60L);
+    assertThat(feed.start().completeAfter()).isEmpty();
   }
 
   @Test
   void clocksThatDisagreeLeaveNothingOutAndGiveNoTime() {
     FeedProtocol feed = feedAfter(Optional.empty());
-    feed.start().distrustClocks();
+    feed.start().noteSkew(251);
 
     assertThat(read(feed)).containsExactly(20L, 30L, 50L, 60L);
     assertThat(feed.start().completeAfter()).isEmpty();
@@ -62,14 +81,14 @@ class FeedStartTest {
   @Test
   void clocksDisagreeOnlyByMoreThanTheRoundTripsExplain() {
     var clocks = new LeaderClocks();
-    assertThat(clocks.disagree()).isFalse();
+    assertThat(clocks.skewMillis()).isZero();
     clocks.hear(1_000_000, 0, 10);
     clocks.hear(1_009_000, 0, 9_000);
     clocks.hear(1_000_000, 0, 9_000);
-    assertThat(clocks.disagree()).isFalse();
+    assertThat(clocks.skewMillis()).isZero();
 
     clocks.hear(1_009_500, 10_000, 10_010);
-    assertThat(clocks.disagree()).isTrue();
+    assertThat(clocks.skewMillis()).isEqualTo(500);
   }
 
   private static FeedProtocol feedAfter(Optional<FeedCursor> cursor) {
@@ -115,6 +134,6 @@ class FeedStartTest {
         call.number(),
         SLOTS.get(shard),
         LogDependency.startOf(shard).at(0, times.size()),
-        new Backup.FeedChanges(changes, Long.MAX_VALUE, times.size(), 0));
+        new Backup.FeedChanges(changes, Long.MAX_VALUE, times.size(), 100));
   }
 }
