@@ -140,6 +140,7 @@ final class FeedWriter implements AutoCloseable {
           Op.TypeOf _,
           Op.IfNumber _,
           Op.IfStream _,
+          Op.IfEntriesBelow _,
           Op.TimeLeft _,
           Op.IfNoHold _,
           Op.CountEntries _,

@@ -63,6 +63,8 @@ final class TransactionFingerprint {
       case Op.AddEntry entry -> kind('X').bytes(entry.balanceKey()).bytes(entry.text());
       case Op.CountEntries _ -> kind('L');
       case Op.IfStream test -> kind('M').number(test.created());
+      case Op.IfEntriesBelow test ->
+          kind('B').number(test.id().millis()).number(test.id().number());
       case Op.TrimEntries trim -> kind('T').number(trim.below().number());
       case Op.ReadEntries _ -> throw new IllegalArgumentException("entries are read alone");
       case Op.ExpireAt expire -> kind('Z').number(expire.atMillis());

@@ -31,7 +31,7 @@ final class UnconfirmedReplies {
       return reply;
     }
     return switch (request) {
-      case Call.Data data -> data.isRead() ? ErrorReplies.REFUSED : ErrorReplies.IN_DOUBT;
+      case Call.Data data -> data.mayWrite() ? ErrorReplies.IN_DOUBT : ErrorReplies.REFUSED;
       case Call.Concurrent(Command.Status _) -> ErrorReplies.TRY_AGAIN;
       case Call.Keyspace(Command.Flush _, _, _), Call.TrimStream _ -> ErrorReplies.IN_DOUBT;
       case Call.Keyspace _, Call.AllKeys _, Call.ReadStream _ -> ErrorReplies.REFUSED;

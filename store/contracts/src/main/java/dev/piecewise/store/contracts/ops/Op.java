@@ -2,6 +2,8 @@ package dev.piecewise.store.contracts.ops;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** One step of a transaction, on one key. If any is false, the whole transaction is declined. */
 public sealed interface Op {
@@ -31,6 +33,21 @@ public sealed interface Op {
           default -> Bytes.EMPTY;
         };
     return key().length() + value.length();
+  }
+
+  /** The keys that it names besides its own. They are of the same slot. */
+  default List<Bytes> otherKeys() {
+    return switch (this) {
+      case AddEntry entry -> entry.hasBalance() ? List.of(entry.balanceKey()) : List.of();
+      case ReturnAt(_, Expiry expiry) ->
+          Stream.concat(expiry.returnTo().stream(), expiry.entry().map(Op::key).stream()).toList();
+      case Get _, GetOrNull _, GetRange _, Exists _, TypeOf _, Length _, Version _ -> List.of();
+      case Set _, SetIfAbsent _, SetIfPresent _, SetWith _, Append _, SetRange _ -> List.of();
+      case Delete _, DeleteIfEquals _, Erase _, Increment _, IncrementFloat _, Add _ -> List.of();
+      case IfEquals _, IfAbsent _, IfPresent _, IfVersion _, IfNumber _, IfNoHold _ -> List.of();
+      case ExpireAt _, Expire _, Persist _, TimeLeft _ -> List.of();
+      case CountEntries _, ReadEntries _, IfStream _, IfEntriesBelow _, TrimEntries _ -> List.of();
+    };
   }
 
   /** Gives a {@link OpResult.Value}. */
@@ -179,7 +196,7 @@ public sealed interface Op {
    * it applies the commit.
    *
    * @param balanceKey empty, or a key of the same slot that an earlier operation holds to be a
-   *     number: see {@link Streams#opsFor}
+   *     number: an {@link Add} or an {@link IfNumber}
    */
   record AddEntry(Bytes key, Bytes balanceKey, Bytes txn, Bytes text) implements OnStream {
     public boolean hasBalance() {
@@ -196,10 +213,14 @@ public sealed interface Op {
   /** Holds of the stream that gave this {@link OpResult.Entries#created}, and of no later one. */
   record IfStream(Bytes key, long created) implements OnStream {}
 
+  /** False if the stream was ever given an entry that is not below this id. */
+  record IfEntriesBelow(Bytes key, EntryId id) implements OnStream {}
+
   /**
    * Deletes the oldest entries, and gives how many.
    *
-   * @param below the successor of an entry's id, so that its number alone says which they are
+   * @param below its number alone says which they are: it is the successor of an entry's id, or has
+   *     the greatest number to delete all
    */
   record TrimEntries(Bytes key, EntryId below) implements OnStream {}
 }

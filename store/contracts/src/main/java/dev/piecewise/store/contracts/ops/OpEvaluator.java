@@ -178,7 +178,7 @@ public final class OpEvaluator {
       case Op.Get _, Op.GetRange _, Op.Exists _, Op.Length _, Op.Version _ -> false;
       case Op.IfEquals _, Op.IfAbsent _, Op.IfPresent _, Op.IfVersion _, Op.IfStream _ -> false;
       case Op.GetOrNull _, Op.TypeOf _, Op.IfNumber _, Op.CountEntries _, Op.ReadEntries _ -> false;
-      case Op.TimeLeft _, Op.IfNoHold _ -> false;
+      case Op.TimeLeft _, Op.IfNoHold _, Op.IfEntriesBelow _ -> false;
       case Op.ExpireAt _, Op.ReturnAt _, Op.Persist _, Op.Expire _ -> true;
       case Op.SetWith _, Op.DeleteIfEquals _ -> true;
       case Op.Erase _, Op.AddEntry _, Op.TrimEntries _ -> true;

@@ -11,16 +11,6 @@ import java.util.function.Function;
 public final class Streams {
   private Streams() {}
 
-  /**
-   * The operations for a client's {@code XADD}. An operation sees only its own key, so the balance
-   * is held by one of its own, unless an add holds it already.
-   */
-  public static List<Op> opsFor(Op.AddEntry entry, Optional<Op> lastOnBalance) {
-    return !entry.hasBalance() || lastOnBalance.orElse(null) instanceof Op.Add
-        ? List.of(entry)
-        : List.of(new Op.IfNumber(entry.balanceKey()), entry);
-  }
-
   /** The number by which a client knows an operation. It has sent no {@link Op.IfNumber}. */
   public static int numberOf(List<Op> ops, int index) {
     return index - (int) ops.stream().limit(index).filter(Op.IfNumber.class::isInstance).count();
@@ -92,6 +82,10 @@ public final class Streams {
                   cell.isStream() ? head.created() : 0, head.first(), head.next()));
       case Op.IfStream test ->
           cell.isStream() && head.created() == test.created()
+              ? new OpEvaluator.Held(cell, OpResult.DONE)
+              : new OpEvaluator.Failed(OpFailure.CONDITION);
+      case Op.IfEntriesBelow test ->
+          head.next() == 0 || new EntryId(head.lastMillis(), head.next() - 1).isBelow(test.id())
               ? new OpEvaluator.Held(cell, OpResult.DONE)
               : new OpEvaluator.Failed(OpFailure.CONDITION);
       case Op.TrimEntries trim -> {

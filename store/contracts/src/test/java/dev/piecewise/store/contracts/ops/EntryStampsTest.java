@@ -65,7 +65,7 @@ class EntryStampsTest {
       case 1 -> List.of(new Op.Delete(key));
       case 2 -> List.of(new Op.Add(key, 2));
       case 3 -> List.of(new Op.Append(key, Bytes.of("1")));
-      default -> Streams.opsFor(new Op.AddEntry(key, other, key, key), Optional.empty());
+      default -> List.of(new Op.IfNumber(other), new Op.AddEntry(key, other, key, key));
     };
   }
 }

@@ -36,7 +36,7 @@ final class TransactionReplies {
   /**
    * If an op behind a credit to an unreadable key is false, its index would tell that the credit
    * had held, though nothing was written. So would that of an earlier GET, since a receipt is too
-   * large only if every op has held.
+   * large only if every op has held. Any op can be false of some key, a SET too.
    */
   private static Optional<UnaryOperator<RespReply>> editOf(List<Op> ops, Permissions user) {
     var hidden = new BitSet();
@@ -47,7 +47,7 @@ final class TransactionReplies {
       hasBlindCredit |= op instanceof Op.Add && !Glob.anyMatches(user.readable(), op.key());
       if (hasBlindCredit || op instanceof Op.Get) {
         hidden.set(number);
-        fallible += op instanceof Op.Set || op instanceof Op.Delete ? 0 : 1;
+        fallible++;
       }
       number += op instanceof Op.IfNumber ? 0 : 1;
     }

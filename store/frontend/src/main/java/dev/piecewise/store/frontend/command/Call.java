@@ -21,25 +21,39 @@ public sealed interface Call extends ParsedRequest {
   /** Whether it may write, and would do so again if it were sent again. */
   default boolean isPlainWrite() {
     return this instanceof Data data
-        ? !data.isRead()
+        ? data.mayWrite()
         : this == Control.EXEC
             || this instanceof SetAllIfAbsent
             || this instanceof Rename
             || this instanceof TrimStream;
   }
 
-  /** GET, SET and their like: operations that run together. */
-  record Data(List<Op> ops, ReplyShape shape) implements Call {
-    /**
-     * Whether it only reads, so that outside MULTI it may overlap with TXN calls and other reads.
-     */
+  /**
+   * GET, SET and their like: operations that run together.
+   *
+   * @param keepsOrder whether it is none of the protocol's reads, even if it writes nothing
+   */
+  record Data(List<Op> ops, ReplyShape shape, boolean keepsOrder) implements Call {
+    public Data(List<Op> ops, ReplyShape shape) {
+      this(ops, shape, false);
+    }
+
+    static Data inOrder(List<Op> ops, ReplyShape shape) {
+      return new Data(ops, shape, true);
+    }
+
+    /** Whether it is a read, which outside MULTI may overlap with TXN calls and other reads. */
     public boolean isRead() {
+      return !keepsOrder && !mayWrite();
+    }
+
+    public boolean mayWrite() {
       for (Op op : ops) {
         if (OpEvaluator.mayWrite(op)) {
-          return false;
+          return true;
         }
       }
-      return true;
+      return false;
     }
   }
 

@@ -50,7 +50,7 @@ final class DataCommands {
       throw InvalidCommand.failing("offset is out of range");
     }
     if (value.length() == 0) {
-      return one(new Op.Length(key), ReplyShape.SUM);
+      return Call.Data.inOrder(List.of(new Op.Length(key)), ReplyShape.SUM);
     }
     if (offset > OpEvaluator.MAX_VALUE_BYTES - value.length()) {
       throw InvalidCommand.failing("string exceeds maximum allowed size (1 MiB)");

@@ -133,7 +133,7 @@ final class ExpiryCommands {
   Call getExpiring(Arguments in) {
     Bytes key = in.key();
     if (!in.hasMore()) {
-      return afterGet(key, List.of());
+      return Call.Data.inOrder(List.of(new Op.Get(key)), ReplyShape.FIRST_VALUE);
     } else if (in.accept("persist")) {
       in.requireEnd();
       return afterGet(key, List.of(new Op.Persist(key)));
@@ -157,7 +157,8 @@ final class ExpiryCommands {
   /** TTL and its like. */
   Call timeLeft(Arguments in, Form form) {
     var left = new Op.TimeLeft(in.key(), form.isRelative ? now().latestMillis() : 0);
-    return new Call.Data(List.of(left), form.unitMillis == 1 ? ReplyShape.SUM : ReplyShape.SECONDS);
+    return Call.Data.inOrder(
+        List.of(left), form.unitMillis == 1 ? ReplyShape.SUM : ReplyShape.SECONDS);
   }
 
   Call time() {

@@ -43,9 +43,14 @@ public final class RequestLimits {
 
   /** Returns the operations of one command if they fit in a transaction, or refuses it. */
   static <T extends Op> List<T> within(List<T> ops) {
+    return within(ops, ops.size());
+  }
+
+  /** The same, for operations of which the client has sent only so many. */
+  static <T extends Op> List<T> within(List<T> ops, int sent) {
     boolean many = ops.size() > TRANSACTION_KEYS;
     long keys = many ? ops.stream().map(Op::key).distinct().count() : ops.size();
-    Optional<RespReply.Problem> broken = brokenBy(keys, ops.size(), bytesOf(ops));
+    Optional<RespReply.Problem> broken = brokenBy(keys, sent, bytesOf(ops));
     if (broken.isPresent()) {
       throw InvalidCommand.refusing(broken.get());
     }

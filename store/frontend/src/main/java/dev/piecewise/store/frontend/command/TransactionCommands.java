@@ -2,12 +2,11 @@ package dev.piecewise.store.frontend.command;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Streams;
 import dev.piecewise.store.contracts.store.Command;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 
 /** TXN and TXN.STATUS. */
 final class TransactionCommands {
@@ -21,7 +20,8 @@ final class TransactionCommands {
   static Call run(Arguments in) {
     Bytes id = id(in);
     long untilMillis = in.accept("until") ? unixMillis(in, "UNTIL") : Command.RunOnce.NO_DEADLINE;
-    List<Op> ops = RequestLimits.within(withBalancesHeld(in.each(rest -> op(rest, id))));
+    List<Op> sent = in.each(rest -> op(rest, id));
+    List<Op> ops = RequestLimits.within(withBalancesHeld(sent), sent.size());
     if (ops.isEmpty()) {
       throw InvalidCommand.failing("TXN needs at least one op");
     }
@@ -77,20 +77,22 @@ final class TransactionCommands {
     var ops = new ArrayList<Op>(sent.size());
     var lastOn = new HashMap<Bytes, Op>();
     for (Op op : sent) {
-      if (op instanceof Op.AddEntry entry) {
-        ops.addAll(Streams.opsFor(entry, Optional.ofNullable(lastOn.get(entry.balanceKey()))));
+      if (op instanceof Op.AddEntry entry && entry.hasBalance()) {
+        hold(entry.balanceKey(), ops, lastOn);
       } else if (op instanceof Op.ReturnAt hold) {
-        Bytes target = hold.expiry().returnTo().orElseThrow();
-        if (!(lastOn.get(target) instanceof Op.Add)) {
-          ops.add(new Op.IfNumber(target));
-        }
-        ops.add(op);
-      } else {
-        ops.add(op);
+        hold(hold.expiry().returnTo().orElseThrow(), ops, lastOn);
       }
+      ops.add(op);
       lastOn.put(op.key(), op);
     }
     return ops;
+  }
+
+  private static void hold(Bytes balance, List<Op> ops, Map<Bytes, Op> lastOn) {
+    if (!(lastOn.get(balance) instanceof Op.Add || lastOn.get(balance) instanceof Op.IfNumber)) {
+      ops.add(new Op.IfNumber(balance));
+      lastOn.put(balance, ops.getLast());
+    }
   }
 
   private static boolean namesABalance(List<Op> ops) {

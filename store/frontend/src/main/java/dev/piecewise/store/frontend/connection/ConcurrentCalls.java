@@ -227,13 +227,20 @@ final class ConcurrentCalls {
         pending.voided = pending.voided.isEmpty() ? new ArrayList<>() : pending.voided;
         pending.voided.add(new Op.Exists(op.key()));
       }
-      KeyQueue queue = byKey.computeIfAbsent(op.key(), KeyQueue::new);
-      if (queue.calls.isEmpty() || queue.calls.getLast().tag != pending.tag) {
-        queue.calls.add(pending);
-        pending.queues.add(queue);
+      enqueue(pending, op.key());
+      for (Bytes key : op.otherKeys()) {
+        enqueue(pending, key);
       }
     }
     return pending.tag;
+  }
+
+  private void enqueue(Pending pending, Bytes key) {
+    KeyQueue queue = byKey.computeIfAbsent(key, KeyQueue::new);
+    if (queue.calls.isEmpty() || queue.calls.getLast().tag != pending.tag) {
+      queue.calls.add(pending);
+      pending.queues.add(queue);
+    }
   }
 
   private static boolean mayVoid(Op op) {

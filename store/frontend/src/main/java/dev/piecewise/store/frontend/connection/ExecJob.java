@@ -29,11 +29,11 @@ final class ExecJob implements ConnectionJob {
   private static final int WRONG_GUESSES_BEFORE_READING = 4;
 
   private final List<Op> watched;
-  private final List<Call> calls;
-  private final Renames renames;
+  private List<Call> calls;
+  private Renames renames;
 
   /** The error of a command that cannot run. Then only the watched keys matter. */
-  private final Optional<RespReply.Problem> failing;
+  private Optional<RespReply.Problem> failing;
 
   /** For each MSETNX that is guessed to write nothing, by position: a key thought to be there. */
   private final TreeMap<Integer, Bytes> obstacles = new TreeMap<>();
@@ -43,6 +43,11 @@ final class ExecJob implements ConnectionJob {
 
   private long guessesLeft;
   private int wrongGuesses;
+  private boolean hasReadObstacles;
+
+  /** The position of the guess that was last corrected. Those before it were right. */
+  private int corrected = -1;
+
   private boolean goesOn;
 
   ExecJob(List<Op> watched, List<Call> queued, int spareGuesses) {
@@ -54,8 +59,11 @@ final class ExecJob implements ConnectionJob {
             .findFirst();
     this.calls = failing.isPresent() ? List.of() : queued;
     this.renames = new Renames(calls);
-    this.guessesLeft = calls.stream().filter(Call.SetAllIfAbsent.class::isInstance).count();
-    this.guessesLeft += spareGuesses;
+    this.guessesLeft = guesses() + spareGuesses;
+  }
+
+  private long guesses() {
+    return calls.stream().filter(Call.SetAllIfAbsent.class::isInstance).count();
   }
 
   static ExecJob alone(Call.Rename rename) {
@@ -98,8 +106,13 @@ final class ExecJob implements ConnectionJob {
           learn(results);
       case CommandResult.Committed _ when failing.isPresent() -> abort(failing.get());
       case CommandResult.Committed(List<OpResult> results) -> List.of(replies(results));
+      case CommandResult.Declined _ when mustReadObstacles() -> {
+        // The values are too large to read together, so it goes on guessing one by one.
+        wrongGuesses++;
+        yield List.of();
+      }
       case CommandResult.Declined(_, OpFailure why) when renames.mustRead() ->
-          abort(ErrorReplies.of(why));
+          failUnlessTouched(ErrorReplies.of(why));
       case CommandResult.Declined(int index, _) when index < watched.size() ->
           List.of(RespReply.Null.ARRAY);
       case CommandResult.Declined(int index, OpFailure why) when why == OpFailure.CONDITION ->
@@ -120,8 +133,10 @@ final class ExecJob implements ConnectionJob {
 
   private List<RespReply> guessAll(List<OpResult> results) {
     wrongGuesses = 0;
-    obstacles.clear();
-    obstacles.putAll(Obstacles.foundBy(results, calls));
+    // A guess that names the wrong key takes two corrections.
+    guessesLeft += hasReadObstacles ? 0 : guesses();
+    hasReadObstacles = true;
+    Obstacles.guessBehind(corrected, results, calls, obstacles);
     return abortIfTooLarge();
   }
 
@@ -136,7 +151,19 @@ final class ExecJob implements ConnectionJob {
         renames.reads().isEmpty()
             ? 0
             : plan().stream().mapToLong(call -> RequestLimits.bytesOf(call.ops())).sum();
-    return RequestLimits.brokenBy(0, 0, bytes).map(this::abort).orElse(List.of());
+    return RequestLimits.brokenBy(0, 0, bytes).map(this::failUnlessTouched).orElse(List.of());
+  }
+
+  /** For a failure that was found without the watched keys, which come first. */
+  private List<RespReply> failUnlessTouched(RespReply.Problem cause) {
+    if (watched.isEmpty()) {
+      return abort(cause);
+    }
+    failing = Optional.of(cause);
+    calls = List.of();
+    renames = new Renames(calls);
+    wrongGuesses = 0;
+    return List.of();
   }
 
   private List<RespReply> abort(RespReply.Problem cause) {
@@ -196,6 +223,7 @@ final class ExecJob implements ConnectionJob {
     } else {
       obstacles.remove(position);
     }
+    corrected = position;
     guessesLeft--;
     wrongGuesses++;
     return abortIfTooLarge();

@@ -4,13 +4,12 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.ops.OpResult;
+import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.frontend.command.Call;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Guesses the outcomes of all of a transaction's MSETNXs at once, from a read of their keys. */
@@ -18,61 +17,59 @@ final class Obstacles {
   private Obstacles() {}
 
   static List<Op> readsFor(List<Call> calls) {
-    return calls.stream().flatMap(Obstacles::keysOf).distinct().<Op>map(Op.Exists::new).toList();
+    Set<Bytes> deletable = KeyReads.deletedByWhatTheyHold(calls);
+    return calls.stream()
+        .flatMap(Obstacles::keysOf)
+        .distinct()
+        .flatMap(
+            key -> deletable.contains(key) ? KeyReads.wholeOf(key) : Stream.of(new Op.Exists(key)))
+        .toList();
   }
 
-  /** For each MSETNX that would write nothing, by position: a key that is there by then. */
-  static Map<Integer, Bytes> foundBy(List<OpResult> results, List<Call> calls) {
-    var present = new HashSet<Bytes>();
-    List<Op> reads = readsFor(calls);
-    for (int index = 0; index < reads.size(); index++) {
-      if (((OpResult.Count) results.get(index)).number() > 0) {
-        present.add(reads.get(index).key());
-      }
-    }
-    var obstacles = new TreeMap<Integer, Bytes>();
+  /**
+   * Guesses anew for each MSETNX behind a position. The store has judged those up to it.
+   *
+   * @param obstacles for each MSETNX that would write nothing, by position: a key that is there
+   */
+  static void guessBehind(
+      int judged, List<OpResult> results, List<Call> calls, Map<Integer, Bytes> obstacles) {
+    Map<Bytes, VersionedValue> cells = KeyReads.cellsOf(readsFor(calls), results);
     for (int position = 0; position < calls.size(); position++) {
       switch (calls.get(position)) {
         case Call.SetAllIfAbsent all -> {
-          Optional<Bytes> obstacle = keysOf(all).filter(present::contains).findFirst();
-          if (obstacle.isPresent()) {
-            obstacles.put(position, obstacle.get());
-          } else {
-            keysOf(all).forEach(present::add);
+          if (position > judged) {
+            Optional<Bytes> there = keysOf(all).filter(it -> cells.get(it).isPresent()).findFirst();
+            obstacles.compute(position, (_, _) -> there.orElse(null));
+          }
+          if (!obstacles.containsKey(position)) {
+            all.sets().forEach(set -> apply(set, cells));
           }
         }
-        case Call.Data data -> data.ops().forEach(op -> apply(op, present));
-        case Call.Rename rename when !(rename.ifAbsent() && present.contains(rename.to())) -> {
-          present.remove(rename.from());
-          present.add(rename.to());
-        }
+        case Call.Data data -> data.ops().forEach(op -> apply(op, cells));
+        case Call.Rename rename when !(rename.ifAbsent() && cells.get(rename.to()).isPresent()) ->
+            cells.put(rename.to(), cells.put(rename.from(), VersionedValue.ABSENT));
         default -> {}
       }
     }
-    return obstacles;
   }
 
-  private static void apply(Op op, Set<Bytes> present) {
-    if (op instanceof Op.Delete) {
-      present.remove(op.key());
-    } else if (OpEvaluator.mayWrite(op) && !needsItsKey(op)) {
-      present.add(op.key());
+  /** A patch could build a large value, so it is only taken to make its key. */
+  private static void apply(Op op, Map<Bytes, VersionedValue> cells) {
+    VersionedValue cell = cells.get(op.key());
+    if (cell == null || !OpEvaluator.mayWrite(op)) {
+      return;
     }
-  }
-
-  private static boolean needsItsKey(Op op) {
-    return switch (op) {
-      case Op.SetIfPresent _, Op.DeleteIfEquals _, Op.Expire _, Op.Persist _ -> true;
-      case Op.SetWith set ->
-          set.when() == Op.SetWith.When.IF_PRESENT || set.when() == Op.SetWith.When.IF_EQUAL;
-      default -> false;
-    };
+    if (OpEvaluator.patches(op)) {
+      cells.put(op.key(), cell.holding(Bytes.EMPTY));
+    } else if (OpEvaluator.apply(op, cell) instanceof OpEvaluator.Held held) {
+      cells.put(op.key(), held.after());
+    }
   }
 
   private static Stream<Bytes> keysOf(Call call) {
     return switch (call) {
       case Call.SetAllIfAbsent all -> all.sets().stream().map(Op::key);
-      case Call.Rename rename -> Stream.of(rename.to());
+      case Call.Rename rename -> Stream.of(rename.from(), rename.to());
       default -> Stream.empty();
     };
   }

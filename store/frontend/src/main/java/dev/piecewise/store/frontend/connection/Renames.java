@@ -1,7 +1,6 @@
 package dev.piecewise.store.frontend.connection;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.ops.Expiry;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.ops.OpResult;
@@ -12,11 +11,10 @@ import dev.piecewise.store.frontend.command.ErrorReplies;
 import dev.piecewise.store.frontend.command.RequestLimits;
 import dev.piecewise.store.frontend.resp.RespReply;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -34,43 +32,28 @@ final class Renames {
   private final NavigableMap<Bytes, VersionedValue> cells = new TreeMap<>();
 
   Renames(List<Call> calls) {
-    reads =
-        calls.stream()
-            .flatMap(
-                call ->
-                    call instanceof Call.Rename rename ? readsOf(rename, calls) : Stream.empty())
-            .distinct()
-            .toList();
+    List<Call.Rename> renames =
+        calls.stream().filter(Call.Rename.class::isInstance).map(Call.Rename.class::cast).toList();
+    Set<Bytes> deletable = renames.isEmpty() ? Set.of() : KeyReads.deletedByWhatTheyHold(calls);
+    reads = renames.stream().flatMap(rename -> readsOf(rename, deletable)).distinct().toList();
   }
 
+  /** What it reads at least. It counts as these towards the limits of a transaction. */
   static List<Op> readsOf(Call.Rename rename) {
-    return Stream.concat(
-            wholeOf(rename.from()),
-            Stream.of(new Op.Version(rename.to()), new Op.Exists(rename.to())))
-        .toList();
+    return List.of(
+        new Op.Version(rename.from()),
+        new Op.Exists(rename.from()),
+        new Op.Version(rename.to()),
+        new Op.Exists(rename.to()));
   }
 
   /** Whether a target is there at its rename may depend on what it held before. */
-  private static Stream<Op> readsOf(Call.Rename rename, List<Call> calls) {
-    boolean dependsOnTarget =
-        rename.ifAbsent()
-            && calls.stream()
-                .flatMap(
-                    call -> call instanceof Call.Data data ? data.ops().stream() : Stream.empty())
-                .anyMatch(op -> op.key().equals(rename.to()) && mayDeleteByWhatItFinds(op));
-    return Stream.concat(
-        readsOf(rename).stream(), dependsOnTarget ? wholeOf(rename.to()) : Stream.empty());
-  }
-
-  private static boolean mayDeleteByWhatItFinds(Op op) {
-    return op instanceof Op.DeleteIfEquals
-        || (op instanceof Op.Expire expire && expire.atMillis() == Expiry.AT_ONCE)
-        || (op instanceof Op.SetWith set && set.atMillis() == Expiry.AT_ONCE);
-  }
-
-  private static Stream<Op> wholeOf(Bytes key) {
-    return Stream.of(
-        new Op.Version(key), new Op.Get(key), new Op.TimeLeft(key, 0), new Op.IfNoHold(key));
+  private static Stream<Op> readsOf(Call.Rename rename, Set<Bytes> deletable) {
+    Stream<Bytes> whole =
+        rename.ifAbsent() && deletable.contains(rename.to())
+            ? Stream.of(rename.from(), rename.to())
+            : Stream.of(rename.from());
+    return Stream.concat(readsOf(rename).stream(), whole.flatMap(KeyReads::wholeOf));
   }
 
   /**
@@ -100,31 +83,7 @@ final class Renames {
 
   /** Of a key that is only a target, any value will do. */
   void learn(List<OpResult> results) {
-    var values = new HashMap<Bytes, Bytes>();
-    var versions = new TreeMap<Bytes, Long>();
-    var expiries = new HashMap<Bytes, Expiry>();
-    for (int index = 0; index < reads.size(); index++) {
-      Op read = reads.get(index);
-      switch (results.get(index)) {
-        case OpResult.Value(var value) -> value.ifPresent(it -> values.put(read.key(), it));
-        case OpResult.Count(long version) when read instanceof Op.Version ->
-            versions.put(read.key(), version);
-        case OpResult.Count(long atMillis) when read instanceof Op.TimeLeft ->
-            expiries.put(read.key(), atMillis < 0 ? null : Expiry.at(atMillis));
-        case OpResult.Count(long exists) when exists > 0 ->
-            values.putIfAbsent(read.key(), Bytes.EMPTY);
-        default -> {}
-      }
-    }
-    versions.forEach(
-        (key, version) ->
-            cells.put(
-                key,
-                new VersionedValue(
-                    Optional.ofNullable(values.get(key)),
-                    version,
-                    0,
-                    Optional.ofNullable(expiries.get(key)))));
+    cells.putAll(KeyReads.cellsOf(reads, results));
   }
 
   void forget() {
@@ -160,24 +119,29 @@ final class Renames {
     return plan;
   }
 
-  /** Without its source it has an operation that is false, so that earlier failures come first. */
+  /**
+   * Without its source it has an operation that is false, so that earlier failures come first. The
+   * same goes for a key that is a stream or a hold by then, which only the store can tell.
+   */
   private static Planned plan(Call.Rename rename, TransactionOverlay overlay) {
-    if (!cell(new Op.Exists(rename.from()), overlay).isPresent()) {
+    VersionedValue source = cell(new Op.Exists(rename.from()), overlay);
+    if (!source.isPresent()) {
       return new Planned(List.of(new Op.IfPresent(rename.from())), ErrorReplies.NO_SUCH_KEY);
     }
-    if (rename.ifAbsent() && cell(new Op.Exists(rename.to()), overlay).isPresent()) {
-      return new Planned(List.of(), new RespReply.Count(0));
-    }
-    RespReply done = rename.ifAbsent() ? new RespReply.Count(1) : RespReply.OK;
-    if (rename.from().equals(rename.to())) {
-      return new Planned(List.of(), done);
-    }
-    VersionedValue moved = cell(new Op.Get(rename.from()), overlay);
     var ops = new ArrayList<Op>();
-    ops.add(new Op.Delete(rename.from()));
-    ops.add(new Op.Set(rename.to(), moved.value().orElseThrow()));
-    moved.expiry().ifPresent(expiry -> ops.add(new Op.ExpireAt(rename.to(), expiry.atMillis())));
-    return new Planned(List.copyOf(ops), done);
+    source.expiry().ifPresent(_ -> ops.add(new Op.IfNoHold(rename.from())));
+    boolean isBarred = rename.ifAbsent() && cell(new Op.Exists(rename.to()), overlay).isPresent();
+    if (isBarred || rename.from().equals(rename.to())) {
+      ops.add(new Op.Length(rename.from()));
+    } else {
+      VersionedValue moved = cell(new Op.Get(rename.from()), overlay);
+      ops.add(new Op.IfNoHold(rename.to()));
+      ops.add(new Op.Delete(rename.from()));
+      ops.add(new Op.Set(rename.to(), moved.value().orElseThrow()));
+      moved.expiry().ifPresent(expiry -> ops.add(new Op.ExpireAt(rename.to(), expiry.atMillis())));
+    }
+    return new Planned(
+        List.copyOf(ops), rename.ifAbsent() ? new RespReply.Count(isBarred ? 0 : 1) : RespReply.OK);
   }
 
   private static VersionedValue cell(Op read, TransactionOverlay overlay) {

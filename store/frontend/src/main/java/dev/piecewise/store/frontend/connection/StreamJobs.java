@@ -91,15 +91,35 @@ final class StreamJobs {
     }
   }
 
-  /** Finds the last entry that is to go, and then deletes up to that one. */
+  /**
+   * Finds the last entry that is to go, and then deletes up to that one. If an entry that comes
+   * meanwhile could be below the id too, it deletes all instead, on the condition that all are. If
+   * one is not, the next search finds the last for good, since ids never fall.
+   */
   static final class Trim implements ConnectionJob {
+    private final Bytes key;
+    private final EntryId minId;
+
     /** Null once it has its reply. */
     private List<Op> next;
 
     Trim(Call.TrimStream call) {
-      next =
-          List.of(
-              new Op.ReadEntries(call.key(), EntryRange.of(EntryId.LEAST, call.minId(), 1, true)));
+      key = call.key();
+      minId = call.minId();
+      next = search();
+    }
+
+    private List<Op> search() {
+      return List.of(new Op.ReadEntries(key, EntryRange.of(EntryId.LEAST, minId, 1, true)));
+    }
+
+    private List<Op> deletionAfter(OpResult.Entries found) {
+      EntryId beyond = found.page().getFirst().id().successor();
+      return beyond.number() == found.next() && beyond.isBelow(minId)
+          ? List.of(
+              new Op.IfEntriesBelow(key, minId),
+              new Op.TrimEntries(key, new EntryId(minId.millis(), Long.MAX_VALUE)))
+          : List.of(new Op.IfStream(key, found.created()), new Op.TrimEntries(key, beyond));
     }
 
     @Override
@@ -114,6 +134,10 @@ final class StreamJobs {
       if (asked instanceof Op.IfStream && commandResult instanceof CommandResult.Declined) {
         // The stream was erased meanwhile, and just then there was nothing to delete.
         return List.of(new RespReply.Count(0));
+      } else if (asked instanceof Op.IfEntriesBelow
+          && commandResult instanceof CommandResult.Declined) {
+        next = search();
+        return List.of();
       } else if (!(commandResult instanceof CommandResult.Committed(List<OpResult> results))) {
         return List.of(failure(commandResult));
       } else if (!(results.getFirst() instanceof OpResult.Entries found)) {
@@ -121,10 +145,7 @@ final class StreamJobs {
       } else if (found.page().isEmpty()) {
         return List.of(new RespReply.Count(0));
       } else {
-        next =
-            List.of(
-                new Op.IfStream(asked.key(), found.created()),
-                new Op.TrimEntries(asked.key(), found.page().getFirst().id().successor()));
+        next = deletionAfter(found);
         return List.of();
       }
     }

@@ -25,6 +25,17 @@ class TransactionRepliesTest {
         .containsExactly("0", "1", "2");
   }
 
+  /** B2090. Both are false of a stream. */
+  @Test
+  void aSetOrADeleteBehindACreditDoesNotTellWhetherThatHeld() {
+    var credit = new Op.Add(Bytes.of("theirs"), 5);
+    Bytes stream = Bytes.of("ours:lines");
+    assertThat(indexesShownFor(DEBIT, credit, new Op.Delete(stream)))
+        .containsExactly("0", "-1", "-1");
+    assertThat(indexesShownFor(credit, new Op.Set(stream, stream))).containsExactly("-1", "-1");
+    assertThat(indexesShownFor(new Op.Delete(stream), credit)).containsExactly("0", "1");
+  }
+
   private static List<String> indexesShownFor(Op... ops) {
     var team = Permissions.of(User.named("team", 1).with(List.of("~ours:*", "%W~theirs")));
     var command =

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One client's unanswered calls, whose turn it is, and the state of its MULTI and WATCH. */
 final class ModelSession {
@@ -75,7 +76,9 @@ final class ModelSession {
   }
 
   private static boolean isRead(Call call) {
-    return call instanceof Call.Data data && data.ops().stream().allMatch(ModelSession::isRead);
+    return call instanceof Call.Data data
+        && !data.keepsOrder()
+        && data.ops().stream().allMatch(ModelSession::isRead);
   }
 
   static boolean isRead(Op op) {
@@ -95,7 +98,9 @@ final class ModelSession {
           case Call.Concurrent(Command.RunOnce transaction) -> transaction.ops();
           default -> List.of();
         };
-    return ops.stream().map(Op::key).toList();
+    return ops.stream()
+        .flatMap(op -> Stream.concat(Stream.of(op.key()), op.otherKeys().stream()))
+        .toList();
   }
 
   List<Integer> positionsThatMayTakeEffect() {
