@@ -18,7 +18,7 @@ Other keys have Redis's guarantees. `GuardedResendsTest` asserts both halves wit
 | Where the rule lives | A list beside the users, in `UserList`. It gets their fences, their spreading, their place in the witness and their recall after `recover` | A rule of each user: the default user and the operator would escape it, and a new user could forget it. A hidden user that holds the patterns: no new field, but a second meaning for every rule |
 | Who enforces it | `ClientAccess`, as a request is parsed | The shards: exact even for a paused node, but every shard would store the list, and every prepare would be matched against it |
 | Writes that were let in before | A new guard counts as a revocation, for connections with plain writes waiting. Those with only `TXN`s and reads lose nothing | Keeping each waiting request's keys, to refuse only those that match |
-| When `guard add` ends | Each node has shown the list's epoch, or refuses connections and is heard by no peer. Then 2.25 s pass, since a write that had reached a coordinator is withdrawn after 1.5 s | Waiting until each connection is idle: a client that does not read would hold that up for ever. Exiting with 0 beside a silent node, as `acl` does: it may be paused, and wake with the old list |
+| When `guard add` ends | Each node has shown the list's epoch, and [nothing else counts](bug-2077-refused-is-not-stopped.md). Then 2.25 s pass, since a write that had reached a coordinator is withdrawn after 1.5 s | Waiting until each connection is idle: a client that does not read would hold that up for ever. Exiting with 0 beside a silent node, as `acl` does: it may be paused, and wake with the old list |
 | A restored cluster | The founders' disks and the directory's table begin one epoch later, with the guards. A node without a topology knows no guards, and refuses plain writes | A first change after the start, which leaves a gap. The founding epoch itself: `recover` recalls users only if they are later than the directory's |
 
 An earlier attempt let an empty coordinator of a restored cluster run plain writes for its first 0.1 s. Now no topology lacks the guards, and a node that has none refuses plain writes, the operator's too.

@@ -19,8 +19,8 @@ import picocli.CommandLine.Spec;
     description = {
       "Lets only a TXN write the keys that match a pattern, as in: guard add 'ledger:*'.",
       "Any other write of such a key gets -NOPERM, whoever sends it. So a client library that"
-          + " resends cannot repeat or tear it. add and remove exit with 0 once every running node"
-          + " obeys, and with 3 if one does not confirm."
+          + " resends cannot repeat or tear it. add and remove exit with 0 once every node"
+          + " obeys, and with 3 if one does not confirm, such as a stopped one."
     })
 public final class GuardCommand implements Callable<Integer> {
   private static final Duration LIMIT = Duration.ofSeconds(20);
@@ -67,7 +67,7 @@ public final class GuardCommand implements Callable<Integer> {
     if (report.state() == AclReport.State.UNWITNESSED) {
       throw new Exit(
           Exit.INCONCLUSIVE,
-          "the running nodes obey, but a restart or recover may lose the change until the witnesses"
+          "the nodes obey, but a restart or recover may lose the change until the witnesses"
               + " have it: see status, and run this again.");
     } else if (adds) {
       Thread.sleep(LIFE_OF_A_WRITE);
@@ -76,7 +76,7 @@ public final class GuardCommand implements Callable<Integer> {
     return Exit.HELD;
   }
 
-  /** Each round looks at the cluster anew, since nodes may join and stop meanwhile. */
+  /** Each round looks at the cluster anew, since nodes may join and be removed meanwhile. */
   private void awaitAllNodes(ClusterSnapshot cluster, long epoch)
       throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(LIMIT);

@@ -5,7 +5,6 @@ import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.frontend.acl.GuardList;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -37,19 +36,11 @@ record GuardSurvey(ClusterSnapshot cluster, ClusterSecret secret) {
   }
 
   /**
-   * A stopped node learns the guards before it serves again. One that is only silent may be paused
-   * or cut off, and one that is stopping has closed its port but still speaks to its peers.
+   * Only a node's own answer counts. One that is silent, or whose port seems closed, may be paused
+   * or cut off. Even if its lease has run out, it may get a new one before it hears of the guards.
    */
   private boolean isBehind(int node, long epoch) {
-    try {
-      return ask(node).filter(it -> it.epoch() >= epoch).isEmpty();
-    } catch (ConnectException failure) {
-      return !String.valueOf(failure.getMessage()).contains("refused")
-          || cluster.reports().isEmpty()
-          || cluster.reports().values().stream().anyMatch(it -> it.heard().contains(node));
-    } catch (IOException _) {
-      return true;
-    }
+    return askUnlessSilent(node).filter(it -> it.epoch() >= epoch).isEmpty();
   }
 
   private Optional<GuardList> askUnlessSilent(int node) {

@@ -35,11 +35,10 @@ class GuardTest {
       cluster.run("guard", "remove", "old:*").succeeds();
 
       cluster.pause(2);
-      Verb unconfirmed = cluster.run("guard", "add", "ledger:*");
-      assertThat(unconfirmed.exitCode()).isEqualTo(Exit.INCONCLUSIVE);
-      assertThat(unconfirmed.err()).contains("nodes [2] have not confirmed");
+      assertUnconfirmedBy2(cluster.run("guard", "add", "ledger:*"));
+      // A closed port looks like a firewall that rejects, behind which the node may run. B2077.
       cluster.kill(2);
-      cluster.run("guard", "add", "ledger:*").succeeds();
+      assertUnconfirmedBy2(cluster.run("guard", "add", "ledger:*"));
       new Logins(cluster).acl("SETUSER cards on nopass").succeeds();
       cluster.start(2);
       for (int node : List.of(2, 1, 0)) {
@@ -51,13 +50,20 @@ class GuardTest {
       assertThat(new Logins(cluster).asOperator(0, "DEL ledger:a")).contains(GUARDED);
 
       cluster.awaitHealthy();
+      cluster.run("guard", "add", "ledger:*").succeeds();
       List.of(1, 2).forEach(cluster::kill);
       cluster.run("recover", "--lost", "1,2", "--accept-data-loss").succeeds();
       assertThat(cluster.run("guard", "list").succeeds().out()).isEqualTo("ledger:*\n");
       try (Client client = cluster.connect(0)) {
         assertThat(say(client, "INCR ledger:a")).contains(GUARDED);
       }
+      cluster.run("guard", "add", "ledger:*").succeeds();
     }
+  }
+
+  private static void assertUnconfirmedBy2(Verb verb) {
+    assertThat(verb.exitCode()).isEqualTo(Exit.INCONCLUSIVE);
+    assertThat(verb.err()).contains("nodes [2] have not confirmed");
   }
 
   @Test
