@@ -27,7 +27,6 @@ interface CommandHandler {
           new KeyspaceHandlers.RangeScan(scan, coordinatorSettings.pageKeys());
       case Command.Scan scan -> new KeyspaceHandlers.Scan(scan, coordinatorSettings.pageKeys());
       case Command.CountKeys _ -> new KeyspaceHandlers.Count();
-      case Command.Flush _ -> new KeyspaceHandlers.Flush(coordinatorSettings.pageKeys());
     };
   }
 
@@ -47,11 +46,6 @@ interface CommandHandler {
 
   /** Whether the last question only looked for a twin, so that its answer is no progress. */
   default boolean isWary() {
-    return false;
-  }
-
-  /** Whether a finished round changed something, so that {@code TryAgain} would be a lie. */
-  default boolean hasWritten() {
     return false;
   }
 }

@@ -2,7 +2,6 @@ package dev.piecewise.store.coordinator;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
-import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.KeyRanges;
 import dev.piecewise.store.contracts.shard.ScanCursors;
@@ -137,44 +136,6 @@ final class KeyspaceHandlers {
       keys += counted.keys();
       slot = counted.slots().last() + 1;
       return slot < Slots.COUNT ? Optional.empty() : Optional.of(new CommandResult.Size(keys));
-    }
-  }
-
-  /** Deletes each page of keys in an ordinary transaction, so locks and watches are respected. */
-  static final class Flush implements CommandHandler {
-    private final int pageKeys;
-    private long cursor;
-    private List<Op> deletes = List.of();
-    private boolean started;
-
-    Flush(int pageKeys) {
-      this.pageKeys = pageKeys;
-    }
-
-    @Override
-    public RoundRequest ask(Context context) {
-      return deletes.isEmpty()
-          ? new RoundRequest.Page(cursor, pageKeys)
-          : new RoundRequest.Commit(Optional.empty(), deletes);
-    }
-
-    @Override
-    public Optional<CommandResult> learn(Shard.Reply reply) {
-      if (reply instanceof Shard.Keys page) {
-        deletes = page.keys().stream().<Op>map(Op.Erase::new).toList();
-        cursor = page.next();
-      } else {
-        deletes = List.of();
-        started = true;
-      }
-      return deletes.isEmpty() && cursor == ScanCursors.END
-          ? Optional.of(new CommandResult.Committed(List.of()))
-          : Optional.empty();
-    }
-
-    @Override
-    public boolean hasWritten() {
-      return started;
     }
   }
 }

@@ -107,7 +107,7 @@ final class OpenRequest {
               : Kind.OTHER;
       case Command.Batch _ -> Kind.BATCH;
       case Command.Status _ -> Kind.OTHER;
-      case Command.Scan _, Command.CountKeys _, Command.Flush _ -> Kind.SWEEP;
+      case Command.Scan _, Command.CountKeys _ -> Kind.SWEEP;
     };
   }
 

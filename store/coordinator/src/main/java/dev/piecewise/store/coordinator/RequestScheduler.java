@@ -613,8 +613,7 @@ final class RequestScheduler {
     routingTable.of(call.slot()).send(call.request(), context);
   }
 
-  private void giveUp(RunningRequest runningRequest, boolean roundMayWrite, Context context) {
-    boolean inDoubt = roundMayWrite || runningRequest.commandHandler.hasWritten();
+  private void giveUp(RunningRequest runningRequest, boolean inDoubt, Context context) {
     context.mark(inDoubt ? "gave up in doubt" : "gave up cleanly");
     answer(
         runningRequest,

@@ -357,7 +357,7 @@ class CoordinatorTest {
     for (int each = 0; each < 40; each++) {
       rig.ask(new Command.Scan(0, 10));
       rig.ask(new Command.CountKeys());
-      rig.ask(new Command.Flush());
+      rig.ask(new Command.Scan(0, 1_000));
     }
     for (int tick = 0; tick < 100; tick++) {
       rig.pass(10);

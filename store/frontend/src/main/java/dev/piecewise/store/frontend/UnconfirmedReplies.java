@@ -33,7 +33,7 @@ final class UnconfirmedReplies {
     return switch (request) {
       case Call.Data data -> data.isRead() ? ErrorReplies.REFUSED : ErrorReplies.IN_DOUBT;
       case Call.Concurrent(Command.Status _) -> ErrorReplies.TRY_AGAIN;
-      case Call.Keyspace(Command.Flush _, _, _), Call.TrimStream _ -> ErrorReplies.IN_DOUBT;
+      case Call.Flush _, Call.TrimStream _ -> ErrorReplies.IN_DOUBT;
       case Call.Keyspace _, Call.AllKeys _, Call.ReadStream _ -> ErrorReplies.REFUSED;
       case Call.Concurrent _, Call.SetAllIfAbsent _, Call.Rename _ -> ErrorReplies.IN_DOUBT;
       case Call.Control.EXEC -> ErrorReplies.IN_DOUBT;

@@ -70,7 +70,7 @@ final class VirtualClient {
     clients = new ClientRegistry(1, 64 << 20, new Monitor(), users);
     var shared =
         new ClientSocket.Shared(
-            new CommandTable(false),
+            new CommandTable(true),
             clients,
             () -> false,
             () -> true,

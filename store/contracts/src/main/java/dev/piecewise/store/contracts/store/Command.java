@@ -60,7 +60,4 @@ public sealed interface Command {
 
   /** Answered {@code Size}. Each shard is counted at a time of its own. */
   record CountKeys() implements Command {}
-
-  /** Deletes every key, though not atomically. Answered {@code Committed} with no results. */
-  record Flush() implements Command {}
 }

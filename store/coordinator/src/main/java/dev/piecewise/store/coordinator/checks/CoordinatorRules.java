@@ -136,9 +136,6 @@ final class CoordinatorRules implements StepRules {
 
   private final Set<Answer> delegatesAnswers = new HashSet<>();
 
-  /** A flush makes up transactions of its own. */
-  private boolean flushes;
-
   @Override
   public void check(Transition step) {
     note(step.received());
@@ -172,7 +169,6 @@ final class CoordinatorRules implements StepRules {
         if (work != null) {
           permitted.add(work);
         }
-        flushes |= request.command() instanceof Command.Flush;
       }
       case Forwarding.Request request -> {
         Work work = Work.of(request.command());
@@ -261,7 +257,7 @@ final class CoordinatorRules implements StepRules {
 
   private void requirePermitted(Transition step, Work work, String rule) {
     // A claim with no operations only records a decline.
-    if (!flushes && !work.opsByKey().isEmpty()) {
+    if (!work.opsByKey().isEmpty()) {
       long live =
           attempts.stream()
               .filter(Attempt::mayTakeEffect)

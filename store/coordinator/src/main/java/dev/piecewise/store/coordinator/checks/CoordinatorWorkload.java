@@ -333,7 +333,10 @@ record CoordinatorWorkload(
         1,
         false,
         List.of(
-            List.of(new Command.Scan(0, 9), new Command.Flush(), new Command.CountKeys()),
+            List.of(
+                new Command.Scan(0, 9),
+                run(new Op.Erase(A), new Op.Erase(B), new Op.Erase(C)),
+                new Command.CountKeys()),
             List.of(pay(A, C, 1), AUDIT)));
   }
 

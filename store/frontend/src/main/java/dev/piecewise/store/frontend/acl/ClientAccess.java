@@ -183,7 +183,8 @@ public final class ClientAccess {
         && judged instanceof Call call
         && (call.isPlainWrite()
             || call instanceof Call.Concurrent
-            || call instanceof Call.Keyspace)) {
+            || call instanceof Call.Keyspace
+            || call instanceof Call.Flush)) {
       return CommandTable.refuse(words.getFirst(), refusalOfMulti);
     }
     return judged;

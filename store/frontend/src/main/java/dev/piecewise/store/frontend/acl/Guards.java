@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
-import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.frontend.command.Call;
 import dev.piecewise.store.frontend.command.Glob;
 import dev.piecewise.store.frontend.command.ParsedRequest;
@@ -20,7 +19,7 @@ record Guards(List<Glob> patterns) {
 
   /** Whether it may write, and is no TXN. An EXEC's commands are judged as they are queued. */
   static boolean applyTo(ParsedRequest request) {
-    return request instanceof Call.Keyspace(Command.Flush _, _, _)
+    return request instanceof Call.Flush
         || (request instanceof Call call && call.isPlainWrite() && call != Call.Control.EXEC);
   }
 

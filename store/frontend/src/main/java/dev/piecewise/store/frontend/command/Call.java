@@ -58,7 +58,7 @@ public sealed interface Call extends ParsedRequest {
   /** TXN and TXN.STATUS, which need not wait for each other, nor for earlier reads. */
   record Concurrent(Command command) implements Call {}
 
-  /** SCAN, DBSIZE and FLUSHALL. A scan shows only the keys that match, and have the type. */
+  /** SCAN and DBSIZE. A scan shows only the keys that match, and have the type. */
   record Keyspace(Command command, Glob match, Optional<KeyType> type) implements Call {
     public Keyspace(Command command, Glob match) {
       this(command, match, Optional.empty());
@@ -67,6 +67,9 @@ public sealed interface Call extends ParsedRequest {
 
   /** KEYS: the scan that begins so, to its end. */
   record AllKeys(Command.Scan first, Glob match) implements Call {}
+
+  /** FLUSHALL and FLUSHDB. */
+  record Flush() implements Call {}
 
   record Watch(List<Bytes> keys) implements Call {}
 

@@ -36,7 +36,7 @@ public record KeyUse(Bytes key, boolean reads, boolean writes) {
       }
       case Call.ReadStream read -> uses.add(new KeyUse(read.key(), true, false));
       case Call.TrimStream trim -> uses.add(new KeyUse(trim.key(), true, true));
-      case Call.Keyspace _, Call.AllKeys _, Call.Control _, Call.Local _ -> {}
+      case Call.Keyspace _, Call.AllKeys _, Call.Flush _, Call.Control _, Call.Local _ -> {}
       case Call.Failing _, Call.Refused _, Call.RefusedWatch _ -> {}
     }
     return uses;

@@ -77,7 +77,7 @@ final class KeyspaceCommands {
     if (!allowed) {
       throw InvalidCommand.failing(name + " needs a cluster that was started with --allow-flush");
     }
-    return new Call.Keyspace(new Command.Flush(), Glob.EVERYTHING);
+    return new Call.Flush();
   }
 
   private static long cursor(String text) {

@@ -43,10 +43,9 @@ public final class ResultReplies {
         Stream.concat(Stream.of(COMMITTED), receipt.stream().map(ReplyShape::value)).toList());
   }
 
-  /** For SCAN, DBSIZE and FLUSHALL. */
+  /** For SCAN and DBSIZE. */
   public static RespReply ofKeyspace(CommandResult commandResult, Glob match) {
     return switch (commandResult) {
-      case CommandResult.Committed _ -> RespReply.OK;
       case CommandResult.Size(long keys) -> new RespReply.Count(keys);
       case CommandResult.Keys page when page.cursor() == KeyRanges.LOST ->
           RespReply.error("invalid cursor: begin the scan again");

@@ -55,6 +55,9 @@ final class CallDeadlines {
   /** Until then the client has sent only TXN calls and reads, which do no harm if sent again. */
   private boolean hasAJob;
 
+  /** Whether the oldest call has been {@linkplain #renew renewed}. */
+  private boolean isRenewed;
+
   CallDeadlines(ConnectionSettings settings) {
     this.settings = settings;
   }
@@ -81,6 +84,7 @@ final class CallDeadlines {
   void replied(RespReply reply) {
     Require.that(!arrivals.isEmpty(), "a reply is for a call");
     unanswered--;
+    isRenewed = false;
     broughtForward = Math.max(0, broughtForward - 1);
     if (--arrivals.getFirst().calls == 0) {
       arrivals.removeFirst();
@@ -95,6 +99,12 @@ final class CallDeadlines {
   /** The oldest call's time counts from now. */
   void restart() {
     oldestSinceMillis = nowMillis;
+  }
+
+  /** The same, and it is no longer due at any time. A pause still ends it. */
+  void renew() {
+    restart();
+    isRenewed = true;
   }
 
   void paused(long untilMillis) {
@@ -117,7 +127,7 @@ final class CallDeadlines {
       return Store.Request.EXPIRED;
     }
     long inTurnMillis = oldestSinceMillis + (1 + earlierCalls) * settings.callMillis();
-    return hasAJob
+    return hasAJob && !isRenewed
         ? Math.min(inTurnMillis, dueMillisOf(arrivalBehind(earlierCalls)))
         : inTurnMillis;
   }

@@ -98,6 +98,8 @@ public final class Connection implements Machine<Object> {
         if (connectionJob instanceof SingleCallJobs.AllKeys) {
           // Its work grows with the cluster, so each page has a time of its own.
           deadlines.restart();
+        } else if (connectionJob instanceof FlushJob) {
+          deadlines.renew();
         } else if (connectionJob != null) {
           context.mark(
               commandResult instanceof CommandResult.Declined
@@ -155,6 +157,7 @@ public final class Connection implements Machine<Object> {
               .ifPresentOrElse(
                   next -> connectionJob = next, () -> replyQueue.add(Watches.TOO_MANY));
       case Call.AllKeys keys -> connectionJob = new SingleCallJobs.AllKeys(keys);
+      case Call.Flush _ -> connectionJob = new FlushJob();
       case Call.Rename rename -> connectionJob = ExecJob.alone(rename);
       case Call.RefusedWatch(RespReply.Problem problem, List<Bytes> keys) -> {
         watches.refused(problem, keys);

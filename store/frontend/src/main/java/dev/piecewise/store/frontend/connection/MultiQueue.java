@@ -36,7 +36,7 @@ final class MultiQueue {
       // As in Redis, these two mistakes leave the transaction as it is.
       case Call.Control _ -> ErrorReplies.NESTED_MULTI;
       case Call.Watch _ -> ErrorReplies.WATCH_IN_MULTI;
-      case Call.Concurrent _, Call.Keyspace _, Call.AllKeys _, Call.TrimStream _ ->
+      case Call.Concurrent _, Call.Keyspace _, Call.AllKeys _, Call.Flush _, Call.TrimStream _ ->
           doom(ErrorReplies.NOT_IN_MULTI);
       case Call.Refused(RespReply.Problem problem) ->
           problem.text().startsWith("REFUSED") ? keep(call, 1, 0) : doom(problem);

@@ -126,7 +126,12 @@ public final class RequestTracker {
   private Optional<RequestTrace> traceOf(Pending entry) {
     boolean mayBeInJob =
         switch (entry.request) {
-          case Call.Data _, Call.SetAllIfAbsent _, Call.Rename _, Call.Keyspace _, Call.Watch _ ->
+          case Call.Data _,
+              Call.SetAllIfAbsent _,
+              Call.Rename _,
+              Call.Keyspace _,
+              Call.Flush _,
+              Call.Watch _ ->
               queued < 0;
           default -> entry.request == Call.Control.EXEC;
         };

@@ -9,7 +9,6 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
 import dev.piecewise.store.contracts.ops.Expiry;
-import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.ops.OpFailure;
 import dev.piecewise.store.contracts.ops.Slots;
@@ -88,7 +87,7 @@ public final class StoreModel implements SharedModel<Store.Request> {
     Require.ofSender(caller.client().node() == context.self().node(), "clients are local");
     Stage first =
         switch (request.command()) {
-          case Command.Scan _, Command.CountKeys _, Command.Flush _ ->
+          case Command.Scan _, Command.CountKeys _ ->
               new Sweeping(request.command(), keys, List.of());
           case Command.Batch(var ops) -> new Waiting(new Command.Run(ops));
           case Command.Run _, RunOnce _, Command.Status _ -> new Waiting(request.command());
@@ -192,10 +191,6 @@ public final class StoreModel implements SharedModel<Store.Request> {
 
   private Stage visit(Sweeping sweep, Context context) {
     Bytes key = context.choose(sweep.ahead());
-    boolean flush = sweep.command() instanceof Command.Flush;
-    if (flush) {
-      store.run(List.of(new Op.Erase(key)));
-    }
     boolean present = store.cell(key).isPresent();
     Stream<Bytes> found =
         keys.stream().filter(each -> sweep.found().contains(each) || (present && each.equals(key)));
@@ -214,8 +209,7 @@ public final class StoreModel implements SharedModel<Store.Request> {
                       .sorted()
                       .toList());
           case Command.Scan _ -> new CommandResult.Keys(0, sweep.found());
-          case Command.CountKeys _ -> new CommandResult.Size(sweep.found().size());
-          default -> new CommandResult.Committed(List.of());
+          default -> new CommandResult.Size(sweep.found().size());
         });
   }
 
@@ -237,9 +231,8 @@ public final class StoreModel implements SharedModel<Store.Request> {
     return switch (stage) {
       case Waiting(Command.Run run) -> run.ops().stream().anyMatch(OpEvaluator::mayWrite);
       case Waiting waiting -> waiting.command() instanceof RunOnce;
-      case Sweeping sweep -> sweep.command() instanceof Command.Flush;
       case Recording _ -> true;
-      case Done _ -> false;
+      case Sweeping _, Done _ -> false;
     };
   }
 

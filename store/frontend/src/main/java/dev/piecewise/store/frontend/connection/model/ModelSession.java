@@ -137,7 +137,7 @@ final class ModelSession {
       case Call.Watch _ -> new CallStage.Done(ErrorReplies.WATCH_IN_MULTI);
       case Call.Control.DISCARD -> reset(new CallStage.Done(RespReply.OK));
       case Call.Control.EXEC -> reset(exec());
-      case Call.Concurrent _, Call.Keyspace _, Call.AllKeys _, Call.TrimStream _ ->
+      case Call.Concurrent _, Call.Keyspace _, Call.AllKeys _, Call.Flush _, Call.TrimStream _ ->
           doom(ErrorReplies.NOT_IN_MULTI);
       case Call.Refused(RespReply.Problem problem) -> doom(problem);
       default -> {
