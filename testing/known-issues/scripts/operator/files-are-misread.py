@@ -14,7 +14,7 @@ def found(name, text, *flags):
     folder = tempfile.mkdtemp(dir=SCRATCH)
     open(folder + "/" + name, "wb").write(text)
     p = subprocess.run([PROJECT + "/piecewise", *flags], cwd=folder, capture_output=True, text=True, env={**os.environ, "PIECEWISE_JAVA_OPTIONS": "-Xms128m -Xmx256m"})
-    return p.returncode, (p.stdout + p.stderr).strip(), open(folder + "/d/owner").readline() if os.path.exists(folder + "/d/owner") else ""
+    return p.returncode, (p.stdout + p.stderr).strip(), next(line for line in open(folder + "/d/owner") if "/" in line) if os.path.exists(folder + "/d/owner") else ""
 
 
 NODE = ["node", "--id", "0", "--data", "d", "--found"]
@@ -34,6 +34,6 @@ else:
     nodes = [{"client": "127.0.0.%d:7400" % k, "peer": "127.0.0.%d:7900" % k} for k in (1, 2, 3)]
     description = {"name": "books", "shards": 4, "nodes": nodes, "witnesses": witnesses("127.0.72.1"), "tuning": {"retention_seconds": "86400" if CONTROL else ""}}
     code, said, owner = found("books.json", json.dumps(description).encode(), *NODE, "--config", "books.json")
-    if code == 0 and "retention-3600s" in owner: sys.exit("BUG: an empty retention time founds the cluster with 3,600 s, and it says only: " + said.splitlines()[-1])
-    need(code == 0 or "retention" in said, "the founding: " + said)
+    if code == 0 and "retention-3600s" in owner: sys.exit("BUG: an empty retention time founds the cluster with 3,600 s, and it says only: " + said.splitlines()[0])
+    need("retention" in (said if code else owner), "the founding: " + said)
 say("passes")

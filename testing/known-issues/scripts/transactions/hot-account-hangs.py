@@ -17,7 +17,7 @@ need(c.wait(60), "a healthy cluster")
 
 
 def bench(seconds, *flags):
-    p = c.verb("bench", "--accounts", ACCOUNTS, "--rate", 1500, "--time", "%ds" % seconds, "--json", *flags, env={"PIECEWISE_JAVA_OPTIONS": "-Xmx1g -XX:-UsePerfData"})
+    p = c.verb("bench", "--accounts", ACCOUNTS, "--rate", 1500, "--time", "%ds" % seconds, "--json", *flags, env={"PIECEWISE_JAVA_OPTIONS": "-Xms512m -Xmx1g -XX:-UsePerfData"})
     need(p.out.startswith("{"), "a report from bench")
     return json.loads(p.out)
 
