@@ -7,6 +7,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.SharedModel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +112,23 @@ public record PrimitivePiece(
   /** The machine at each of those addresses, as it is before its first step. */
   public Stream<Object> machines() {
     return addresses().map(address -> binding(address.face()).factory().apply(address));
+  }
+
+  /** Whether it has a shared model that overrides {@link SharedModel#abstractionOf}. */
+  public boolean abstracts() {
+    return bindings.stream()
+        .filter(binding -> !binding.shared.isEmpty())
+        .map(binding -> binding.factory.apply(binding.shared.getFirst()).getClass())
+        .anyMatch(PrimitivePiece::overridesAbstraction);
+  }
+
+  private static boolean overridesAbstraction(Class<?> model) {
+    try {
+      return model.getMethod("abstractionOf", Object.class).getDeclaringClass()
+          != SharedModel.class;
+    } catch (NoSuchMethodException e) {
+      throw new AssertionError(model + " is shared, and no SharedModel", e);
+    }
   }
 
   /** Whether an address is at one of this part's own nodes and names, or descends from one. */

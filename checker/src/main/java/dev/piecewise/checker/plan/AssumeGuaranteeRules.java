@@ -10,6 +10,7 @@ import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.module.ImmutableLists;
+import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.checker.value.ObjectSnapshot;
 import dev.piecewise.machine.Interface;
@@ -41,6 +42,7 @@ public final class AssumeGuaranteeRules {
   /** Without this, each model would be traced again along every chain of checks beneath it. */
   private final Map<PieceIdentity, Set<PieceIdentity>> traced = new HashMap<>();
 
+  private final Map<PieceIdentity, Boolean> showing = new HashMap<>();
   private final Map<Check, List<PieceIdentity>> partsOfChecks = new HashMap<>();
 
   public AssumeGuaranteeRules(Plan plan) {
@@ -72,7 +74,8 @@ public final class AssumeGuaranteeRules {
     plan.checks().forEach(this::requireModelsAsDischarged);
     requireEveryPieceChecked();
     AssumptionRules.requireSameFaults(plan);
-    AssumptionRules.requireMonitorsChecked(plan, this::partsOf, part -> standsFor(part, List.of()));
+    AssumptionRules.requireMonitorsChecked(
+        plan, this::partsOf, part -> standsFor(part, List.of()), this::showsWhatItStandsFor);
     return this;
   }
 
@@ -150,6 +153,27 @@ public final class AssumeGuaranteeRules {
     }
     traced.put(part, pieces);
     return pieces;
+  }
+
+  /**
+   * Whether a monitor on a part sees the events of the pieces that it stands for, and no others. An
+   * assumed driver adds its own, and lets the sends to it be hidden. An abstraction changes them.
+   */
+  private boolean showsWhatItStandsFor(PieceIdentity part) {
+    if (!showing.containsKey(part)) {
+      boolean shows =
+          whole.contains(part)
+              || discharges.getOrDefault(part, List.of()).stream()
+                  .filter(check -> !abstracts(check.model().orElseThrow()))
+                  .map(check -> partsOf(check.subject()))
+                  .anyMatch(inner -> inner.stream().allMatch(this::showsWhatItStandsFor));
+      showing.put(part, shows);
+    }
+    return showing.get(part);
+  }
+
+  private static boolean abstracts(Piece model) {
+    return model.composition().parts().stream().anyMatch(PrimitivePiece::abstracts);
   }
 
   private String hintAbout(PieceIdentity part) {
@@ -283,6 +307,13 @@ public final class AssumeGuaranteeRules {
     text.add("It rests on these assumptions and bounds:");
     plan.assumptions()
         .forEach(each -> text.add("  assumed: " + each.model().name() + " " + each.why()));
+    plan.checks().stream()
+        .flatMap(check -> check.model().stream())
+        .filter(AssumeGuaranteeRules::abstracts)
+        .map(Piece::name)
+        .distinct()
+        .map("  assumed: no neighbour of %s depends on what it erases from its outputs"::formatted)
+        .forEach(text::add);
     if (!exact) {
       text.add("  assumed: what holds at the sizes checked holds at others: " + plan.anySize());
     }

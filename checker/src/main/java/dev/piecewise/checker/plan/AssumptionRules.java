@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,15 +63,23 @@ final class AssumptionRules {
   /**
    * Each monitor of the whole must be in some check, watching the same pieces or their stand-ins,
    * and seeing there everything that it sees in the whole. At any size, only its name can be
-   * compared.
+   * compared. At no size does it count where it watches a part that shows other events.
    */
   static void requireMonitorsChecked(
       Plan plan,
       Function<Piece, List<PieceIdentity>> partsOf,
-      Function<PieceIdentity, Set<PieceIdentity>> standsFor) {
+      Function<PieceIdentity, Set<PieceIdentity>> standsFor,
+      Predicate<PieceIdentity> showsWhatItStandsFor) {
     Function<Piece, Stream<Post>> posts =
         piece ->
             piece.composition().watches().stream()
+                .filter(
+                    watch ->
+                        partsOf
+                            .apply(piece)
+                            .subList(watch.scope().from(), watch.scope().to())
+                            .stream()
+                            .allMatch(showsWhatItStandsFor))
                 .map(watch -> Post.of(piece, watch, partsOf, standsFor));
     Set<Post> checked =
         plan.checks().stream()
@@ -90,7 +99,9 @@ final class AssumptionRules {
               throw refusal(
                   plan,
                   "no check has the monitor \"%s\" on %s, seeing interfaces %s. Attach it in a"
-                      + " check to those pieces or their models, with the same interfaces hidden",
+                      + " check to those pieces or their models, with the same interfaces hidden."
+                      + " It does not count on an assumed driver, on a model of something that"
+                      + " includes one, or on a model that overrides abstractionOf",
                   post.name,
                   post.pieces,
                   post.faces);

@@ -21,11 +21,16 @@ import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.traps.Toy.Reaction;
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Require;
+import dev.piecewise.machine.SharedModel;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -166,6 +171,64 @@ class ModelTrapsTest extends Trap {
             .about(open.watchedBy("silence", () -> new Forbids("secret")).hide(C))
             .by(refined, used),
         "monitor \"silence\"");
+  }
+
+  @Test
+  void aPromiseAboutSendsToADriverCannotBeCheckedWhereTheyAreHidden() {
+    Piece front = real("front", A.at(0), Map.of(START, says(C.at(1), "secret")));
+    Piece driver = model("driver", C.at(1), Map.of());
+    Piece mute = model("mute", A.at(0), Map.of());
+    Piece closed = front.and(driver).hide(C);
+    Check refined = check(closed).refines(mute);
+    Check onModel = check(silent(mute));
+    Check onPiece = check(silent(closed));
+    List.of(refined, onModel, onPiece).forEach(this::assertHolds);
+    Check seeing = check(silent(front)).within(driver);
+    assertBreaks(seeing, Violation.Kind.MONITOR);
+
+    Plan exact = Plan.named("plan").about(silent(front)).assuming(driver, "takes anything");
+    for (Plan plan : List.of(exact, exact.atAnySize("sizes are alike"))) {
+      assertRefused(plan.by(refined, onModel), "monitor \"silence\"");
+      assertRefused(plan.by(onPiece), "monitor \"silence\"");
+      plan.by(refined, onModel, seeing).verify();
+    }
+  }
+
+  @Test
+  void aPromiseAboutErasedMessagesCannotBeCheckedOnAModel() {
+    Piece front = real("front", A.at(0), Map.of(START, says(C.at(1), "secret")));
+    Piece back = real("back", C.at(1), Map.of());
+    Piece discreet = Piece.model("discreet").share(Discreet::new, List.of(A.at(0)));
+    Check refined = check(front).refines(discreet).within(back);
+    Check used = check(back).within(silent(discreet));
+    assertHolds(refined);
+    assertHolds(used);
+    assertBreaks(check(silent(front).and(back)), Violation.Kind.MONITOR);
+
+    assertRefused(
+        Plan.named("plan").about(silent(front), back).by(refined, used), "monitor \"silence\"");
+    assertThat(Plan.named("plan").about(front, back).by(refined, used).verify())
+        .contains("assumed: no neighbour of discreet depends on what it erases");
+  }
+
+  private static Piece silent(Piece piece) {
+    return piece.watchedBy("silence", () -> new Forbids("secret"));
+  }
+
+  private record Discreet() implements SharedModel<String> {
+    @Override
+    public void receive(String word, Context context) {}
+
+    @Override
+    public void offer(Actions actions) {}
+
+    @Override
+    public void crashed(int node, Crash crash) {}
+
+    @Override
+    public Optional<Object> abstractionOf(Object message) {
+      return Optional.of(message).filter(word -> !word.equals("secret"));
+    }
   }
 
   @Test
