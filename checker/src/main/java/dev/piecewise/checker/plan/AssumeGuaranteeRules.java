@@ -110,7 +110,7 @@ public final class AssumeGuaranteeRules {
   }
 
   private List<PieceIdentity> partsOf(Piece piece) {
-    return PieceIdentity.ofParts(piece, exact);
+    return exact ? PieceIdentity.ofPartsExactly(piece) : PieceIdentity.ofParts(piece, false);
   }
 
   private List<PieceIdentity> partsOf(Check check) {
@@ -177,15 +177,21 @@ public final class AssumeGuaranteeRules {
   }
 
   private String hintAbout(PieceIdentity part) {
-    return Stream.concat(whole.stream(), discharges.keySet().stream())
+    return Stream.of(whole, discharges.keySet(), assumed)
+        .flatMap(Set::stream)
         .filter(other -> other.name().equals(part.name()))
-        .map(
-            other ->
-                other.code().equals(part.code())
-                    ? " at this size (see atAnySize)"
-                    : " with these interfaces and classes")
+        .map(other -> difference(part, other))
         .findFirst()
         .orElse("");
+  }
+
+  private static String difference(PieceIdentity part, PieceIdentity other) {
+    if (!other.code().equals(part.code())) {
+      return " with these interfaces and classes";
+    }
+    return other.size().equals(part.size())
+        ? " with these factories (build both by the same code, from equal values)"
+        : " at this size (see atAnySize)";
   }
 
   private void requireNoSelfSupport(Check check) {

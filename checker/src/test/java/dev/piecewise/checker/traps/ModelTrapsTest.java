@@ -26,6 +26,7 @@ import dev.piecewise.checker.traps.Toy.Reaction;
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
 import java.util.List;
@@ -229,6 +230,34 @@ class ModelTrapsTest extends Trap {
     public Optional<Object> abstractionOf(Object message) {
       return Optional.of(message).filter(word -> !word.equals("secret"));
     }
+  }
+
+  @Test
+  void piecesThatBuildTheirCreatedMachinesDifferentlyAreNotTheSame() {
+    assertHolds(check(shards(2)));
+    assertBreaks(check(shards(1)), Violation.Kind.ASSERTION);
+
+    assertRefused(Plan.named("plan").about(shards(1)).by(check(shards(2))), "with these factories");
+    Plan.named("plan").about(shards(2)).by(check(shards(2))).verify();
+  }
+
+  private static Piece shards(int quorumOfChildren) {
+    return Piece.real("shards")
+        .bind(self -> new Shard(self.name().equals("founder") ? 2 : quorumOfChildren), A)
+        .start(A.at(0, "founder"));
+  }
+
+  private record Shard(int quorum) implements Machine<String> {
+    @Override
+    public void start(Context context) {
+      Require.that(quorum >= 2, "a write needs two replicas");
+      if (context.self().name().equals("founder")) {
+        context.create(A, "child");
+      }
+    }
+
+    @Override
+    public void receive(String word, Context context) {}
   }
 
   @Test
