@@ -13,11 +13,12 @@ public interface SharedModel<M> extends Machine<M>, Spontaneous {
 
   /**
    * The refinement mapping: what this model says of a message. A real message and the model's are
-   * compared by this, and the model is given its inputs in this form. Erase only what no model can
-   * predict, such as a random name, and hold the real values to their promises with a monitor.
+   * compared by this. In every check, the model is given its inputs as they were sent. Erase only
+   * what no model can predict, such as a random name, and hold the real values to their promises
+   * with a monitor on the real piece.
    *
    * @return empty for a message of which the model says nothing, such as one that the real piece
-   *     sends to itself on a public interface
+   *     sends to itself on a public interface. The model is never given such an input.
    */
   default Optional<Object> abstractionOf(Object message) {
     return Optional.of(message);

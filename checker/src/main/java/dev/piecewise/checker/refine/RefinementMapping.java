@@ -5,17 +5,22 @@ import dev.piecewise.checker.Event;
 import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.checker.step.ObservedEvent;
 import dev.piecewise.checker.step.UserCallback;
+import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.SharedModel;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
  * Turns the events of a step into what the model says of them: see {@link
- * SharedModel#abstractionOf}.
+ * SharedModel#abstractionOf}. An input stays as it was sent, since that is how the model gets it
+ * where it stands in.
  */
 final class RefinementMapping {
   private final List<SharedModel<?>> models = new ArrayList<>();
+  private final Map<Interface<?>, List<SharedModel<?>>> receivers = new HashMap<>();
   private final UserCallback userCallback;
 
   RefinementMapping(Check check) {
@@ -23,7 +28,11 @@ final class RefinementMapping {
     for (PrimitivePiece part : check.model().orElseThrow().composition().parts()) {
       for (PrimitivePiece.Binding binding : part.bindings()) {
         if (!binding.shared().isEmpty()) {
-          models.add((SharedModel<?>) binding.factory().apply(binding.shared().getFirst()));
+          var model = (SharedModel<?>) binding.factory().apply(binding.shared().getFirst());
+          models.add(model);
+          binding
+              .faces()
+              .forEach(face -> receivers.computeIfAbsent(face, _ -> new ArrayList<>()).add(model));
         }
       }
     }
@@ -54,10 +63,18 @@ final class RefinementMapping {
           case Event.Sent(var to, Object message, var sender) ->
               ofMessage(message).map(it -> new Event.Sent(to, it, sender));
           case Event.Delivered(var to, Object message) ->
-              ofMessage(message).map(it -> new Event.Delivered(to, it));
+              isDropped(to.face(), message) ? Optional.empty() : Optional.of(observed.event());
           case Event.Created _, Event.Crashed _ -> Optional.of(observed.event());
         };
     return event.map(it -> new ObservedEvent(it, observed.seenBy(), observed.inbound()));
+  }
+
+  /** Whether the model that gets an input would drop it, so that there is nothing to explain. */
+  private boolean isDropped(Interface<?> face, Object input) {
+    List<SharedModel<?>> possible = receivers.get(face);
+    return possible != null
+        && userCallback.call(
+            () -> possible.stream().allMatch(model -> model.abstractionOf(input).isEmpty()));
   }
 
   private Optional<Object> ofMessage(Object message) {

@@ -13,6 +13,7 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.SharedModel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -147,6 +148,10 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
     handlerEffects.received = inFlightMessage.message();
     if (home.isShared()) {
       self = inFlightMessage.to();
+      if (machineState.machine instanceof SharedModel<?> model
+          && model.abstractionOf(inFlightMessage.message()).isEmpty()) {
+        return;
+      }
     }
     if (machineState.machine != null) {
       machineState.machine.receive(inFlightMessage.message(), this);

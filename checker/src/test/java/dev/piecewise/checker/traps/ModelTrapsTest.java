@@ -32,11 +32,15 @@ import dev.piecewise.machine.SharedModel;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** Traps 2, 3, 4 and 9: a model that means one thing when it is refined and another when used. */
 class ModelTrapsTest extends Trap {
+  private static final Piece COUNTER = Piece.model("counter").share(Counter::new, List.of(A.at(0)));
+
   private static final Piece ASKER = model("asker", B.at(1), Map.of(START, says(A.at(0), "ask")));
 
   private static Check answering(Reaction actual, Reaction modelled) {
@@ -154,6 +158,55 @@ class ModelTrapsTest extends Trap {
 
     assertBreaks(check(gossip.watchedBy("silence", () -> new Forbids("secret")).hide(C)), MONITOR);
     assertHolds(check(gossip.hide(C).watchedBy("silence", () -> new Forbids("secret"))));
+  }
+
+  @Test
+  void aModelGetsItsInputsAsTheyWereSentInBothOfItsRoles() {
+    Piece payer = model("payer", B.at(0), Map.of(START, says(A.at(0), "pay 1", "pay 2")));
+    Piece careful =
+        real("till", A.at(0), Map.of("pay 1", says(B.at(0), "1"), "pay 2", says(B.at(0), "2")));
+    Piece careless =
+        real("till", A.at(0), Map.of("pay 1", says(B.at(0), "1"), "pay 2", says(B.at(0), "1")));
+
+    assertBreaks(check(careless).refines(COUNTER).within(payer), Violation.Kind.REFINEMENT);
+    assertHolds(check(careful).refines(COUNTER).within(payer));
+  }
+
+  @Test
+  void aModelGetsAnInputThatItErasesInNeitherOfItsRoles() {
+    Piece payer = real("payer", B.at(0), Map.of(START, says(A.at(0), "hint", "pay 1")));
+    Piece till = real("till", A.at(0), Map.of("pay 1", says(B.at(0), "1")));
+    assertHolds(check(till).refines(COUNTER).within(payer));
+
+    assertHolds(
+        check(payer)
+            .within(COUNTER)
+            .reaches("the till's answer", view -> heard(view, B.at(0)).equals(List.of("1")))
+            .invariant("no other answer", view -> !heard(view, B.at(0)).contains("2")));
+  }
+
+  /** Says how many different words it has had. It erases hints, and the numbers of payments. */
+  private static final class Counter implements SharedModel<String> {
+    private final Set<String> seen = new TreeSet<>();
+
+    @Override
+    public void receive(String word, Context context) {
+      seen.add(word);
+      context.send(B.at(0), String.valueOf(seen.size()));
+    }
+
+    @Override
+    public void offer(Actions actions) {}
+
+    @Override
+    public void crashed(int node, Crash crash) {}
+
+    @Override
+    public Optional<Object> abstractionOf(Object message) {
+      return message.equals("hint")
+          ? Optional.empty()
+          : Optional.of(((String) message).startsWith("pay") ? "pay" : message);
+    }
   }
 
   @Test
