@@ -13,6 +13,7 @@ import dev.piecewise.checker.oracle.naive.Enumerator;
 import dev.piecewise.checker.oracle.systems.Argument;
 import dev.piecewise.checker.oracle.systems.Argument.Flaw;
 import dev.piecewise.checker.oracle.systems.Scenario;
+import dev.piecewise.checker.search.Checker;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ class SoundPlansTest {
   private static final String PASSED = "passed";
   private static final String PASSED_IN_A_CIRCLE = "passed in a circle";
   private static final String CAUGHT = "failed, as the whole does";
+  private static final String REFUSED = "refused, and the whole fails";
 
   @TempDir Path traces;
 
@@ -40,6 +42,52 @@ class SoundPlansTest {
     }
   }
 
+  /** Here an exhaustive search judges the whole. */
+  @Test
+  void norDoesOneWithDriversAbstractionsAndCreatedMachines() {
+    Trials trials = Trials.run("shops", 2_000, this::judgeShop);
+
+    assertThat(trials.count(CAUGHT)).isGreaterThan(200);
+    assertThat(trials.count(REFUSED)).isGreaterThan(100);
+    for (Shop.Erasure erasure : Shop.Erasure.values()) {
+      for (Shop.Clerks clerks : Shop.Clerks.values()) {
+        assertThat(trials.count(passedWith(erasure, clerks))).isPositive();
+      }
+    }
+  }
+
+  private String judgeShop(long seed) {
+    Shop shop = Shop.draw(seed);
+    Options options = options(seed);
+    Verdict whole = new Checker(shop.whole(), options).runUnconfirmed().verdict();
+    assertThat(whole).as("%s", shop).isIn(Verdict.EXHAUSTED, Verdict.VIOLATED);
+    boolean wholeFails = whole == Verdict.VIOLATED;
+    Plan plan = shop.plan();
+    if (refusal(plan).isPresent()) {
+      return wholeFails ? REFUSED : "refused, though the whole holds";
+    }
+    for (Check check : plan.checks()) {
+      Verdict verdict = new Checker(check, options).runUnconfirmed().verdict();
+      if (verdict != Verdict.EXHAUSTED) {
+        assertThat(verdict).as("%s", shop).isEqualTo(Verdict.VIOLATED);
+        return wholeFails ? CAUGHT : "failed, though the whole holds";
+      }
+    }
+    assertThat(wholeFails).as("the whole fails in %s", shop).isFalse();
+    return passedWith(shop.erasure(), shop.clerks());
+  }
+
+  private static String passedWith(Shop.Erasure erasure, Shop.Clerks clerks) {
+    return "passed, erasing " + erasure + " with clerks " + clerks;
+  }
+
+  private Options options(long seed) {
+    return Options.standard()
+        .threads(1)
+        .memoryBytes(1 << 20)
+        .traces(traces.resolve("seed-" + seed));
+  }
+
   private String judge(long seed) {
     Argument argument = Argument.draw(seed);
     Plan plan = plan(argument);
@@ -51,8 +99,7 @@ class SoundPlansTest {
       return "refused " + argument.flaw();
     }
     boolean wholeFails = Enumerator.judge(argument.whole()).fails();
-    Options options =
-        Options.standard().threads(1).memoryBytes(1 << 20).traces(traces.resolve("seed-" + seed));
+    Options options = options(seed);
     for (Check check : plan.checks()) {
       Verdict verdict = Trials.run(check, options, seed).verdict();
       if (verdict == Verdict.INCONCLUSIVE) {
