@@ -21,16 +21,26 @@ import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.traps.Toy.Reaction;
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Require;
+import dev.piecewise.machine.SharedModel;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** Traps 2, 3, 4 and 9: a model that means one thing when it is refined and another when used. */
 class ModelTrapsTest extends Trap {
+  private static final Piece COUNTER = Piece.model("counter").share(Counter::new, List.of(A.at(0)));
+
   private static final Piece ASKER = model("asker", B.at(1), Map.of(START, says(A.at(0), "ask")));
 
   private static Check answering(Reaction actual, Reaction modelled) {
@@ -151,6 +161,55 @@ class ModelTrapsTest extends Trap {
   }
 
   @Test
+  void aModelGetsItsInputsAsTheyWereSentInBothOfItsRoles() {
+    Piece payer = model("payer", B.at(0), Map.of(START, says(A.at(0), "pay 1", "pay 2")));
+    Piece careful =
+        real("till", A.at(0), Map.of("pay 1", says(B.at(0), "1"), "pay 2", says(B.at(0), "2")));
+    Piece careless =
+        real("till", A.at(0), Map.of("pay 1", says(B.at(0), "1"), "pay 2", says(B.at(0), "1")));
+
+    assertBreaks(check(careless).refines(COUNTER).within(payer), Violation.Kind.REFINEMENT);
+    assertHolds(check(careful).refines(COUNTER).within(payer));
+  }
+
+  @Test
+  void aModelGetsAnInputThatItErasesInNeitherOfItsRoles() {
+    Piece payer = real("payer", B.at(0), Map.of(START, says(A.at(0), "hint", "pay 1")));
+    Piece till = real("till", A.at(0), Map.of("pay 1", says(B.at(0), "1")));
+    assertHolds(check(till).refines(COUNTER).within(payer));
+
+    assertHolds(
+        check(payer)
+            .within(COUNTER)
+            .reaches("the till's answer", view -> heard(view, B.at(0)).equals(List.of("1")))
+            .invariant("no other answer", view -> !heard(view, B.at(0)).contains("2")));
+  }
+
+  /** Says how many different words it has had. It erases hints, and the numbers of payments. */
+  private static final class Counter implements SharedModel<String> {
+    private final Set<String> seen = new TreeSet<>();
+
+    @Override
+    public void receive(String word, Context context) {
+      seen.add(word);
+      context.send(B.at(0), String.valueOf(seen.size()));
+    }
+
+    @Override
+    public void offer(Actions actions) {}
+
+    @Override
+    public void crashed(int node, Crash crash) {}
+
+    @Override
+    public Optional<Object> abstractionOf(Object message) {
+      return message.equals("hint")
+          ? Optional.empty()
+          : Optional.of(((String) message).startsWith("pay") ? "pay" : message);
+    }
+  }
+
+  @Test
   void aPromiseAboutHiddenMessagesCannotBeCheckedOnAModel() {
     Piece open =
         real("front", A.at(0), Map.of(START, says(C.at(0), "secret")))
@@ -166,6 +225,92 @@ class ModelTrapsTest extends Trap {
             .about(open.watchedBy("silence", () -> new Forbids("secret")).hide(C))
             .by(refined, used),
         "monitor \"silence\"");
+  }
+
+  @Test
+  void aPromiseAboutSendsToADriverCannotBeCheckedWhereTheyAreHidden() {
+    Piece front = real("front", A.at(0), Map.of(START, says(C.at(1), "secret")));
+    Piece driver = model("driver", C.at(1), Map.of());
+    Piece mute = model("mute", A.at(0), Map.of());
+    Piece closed = front.and(driver).hide(C);
+    Check refined = check(closed).refines(mute);
+    Check onModel = check(silent(mute));
+    Check onPiece = check(silent(closed));
+    List.of(refined, onModel, onPiece).forEach(this::assertHolds);
+    Check seeing = check(silent(front)).within(driver);
+    assertBreaks(seeing, Violation.Kind.MONITOR);
+
+    Plan exact = Plan.named("plan").about(silent(front)).assuming(driver, "takes anything");
+    for (Plan plan : List.of(exact, exact.atAnySize("sizes are alike"))) {
+      assertRefused(plan.by(refined, onModel), "monitor \"silence\"");
+      assertRefused(plan.by(onPiece), "monitor \"silence\"");
+      plan.by(refined, onModel, seeing).verify();
+    }
+  }
+
+  @Test
+  void aPromiseAboutErasedMessagesCannotBeCheckedOnAModel() {
+    Piece front = real("front", A.at(0), Map.of(START, says(C.at(1), "secret")));
+    Piece back = real("back", C.at(1), Map.of());
+    Piece discreet = Piece.model("discreet").share(Discreet::new, List.of(A.at(0)));
+    Check refined = check(front).refines(discreet).within(back);
+    Check used = check(back).within(silent(discreet));
+    assertHolds(refined);
+    assertHolds(used);
+    assertBreaks(check(silent(front).and(back)), Violation.Kind.MONITOR);
+
+    assertRefused(
+        Plan.named("plan").about(silent(front), back).by(refined, used), "monitor \"silence\"");
+    assertThat(Plan.named("plan").about(front, back).by(refined, used).verify())
+        .contains("assumed: no neighbour of discreet depends on what it erases");
+  }
+
+  private static Piece silent(Piece piece) {
+    return piece.watchedBy("silence", () -> new Forbids("secret"));
+  }
+
+  private record Discreet() implements SharedModel<String> {
+    @Override
+    public void receive(String word, Context context) {}
+
+    @Override
+    public void offer(Actions actions) {}
+
+    @Override
+    public void crashed(int node, Crash crash) {}
+
+    @Override
+    public Optional<Object> abstractionOf(Object message) {
+      return Optional.of(message).filter(word -> !word.equals("secret"));
+    }
+  }
+
+  @Test
+  void piecesThatBuildTheirCreatedMachinesDifferentlyAreNotTheSame() {
+    assertHolds(check(shards(2)));
+    assertBreaks(check(shards(1)), Violation.Kind.ASSERTION);
+
+    assertRefused(Plan.named("plan").about(shards(1)).by(check(shards(2))), "with these factories");
+    Plan.named("plan").about(shards(2)).by(check(shards(2))).verify();
+  }
+
+  private static Piece shards(int quorumOfChildren) {
+    return Piece.real("shards")
+        .bind(self -> new Shard(self.name().equals("founder") ? 2 : quorumOfChildren), A)
+        .start(A.at(0, "founder"));
+  }
+
+  private record Shard(int quorum) implements Machine<String> {
+    @Override
+    public void start(Context context) {
+      Require.that(quorum >= 2, "a write needs two replicas");
+      if (context.self().name().equals("founder")) {
+        context.create(A, "child");
+      }
+    }
+
+    @Override
+    public void receive(String word, Context context) {}
   }
 
   @Test
