@@ -54,7 +54,7 @@ final class CrashSuccessors {
       for (int index = 0; index < all.size(); index++) {
         possible.set(
             index,
-            (packedState.gone & internTables.goneBit(index)) == 0
+            !internTables.isGone(packedState, all.get(index).node())
                 && (!all.get(index).crash().damagesDisk() || mayDamage(packedState, view)));
       }
     } else {
@@ -108,7 +108,9 @@ final class CrashSuccessors {
     before.spent +=
         boundCounters.unit(Limit.CRASHES)
             + (crash.crash().damagesDisk() ? boundCounters.unit(Limit.DAMAGED_DISKS) : 0);
-    before.gone |= crash.crash() == Crash.FOR_GOOD ? internTables.goneBit(index) : 0;
+    if (crash.crash() == Crash.FOR_GOOD) {
+      internTables.loseForGood(before, crash.node());
+    }
     for (int at = before.localLetterCount(internTables) - 1; at >= 0; at--) {
       if (internTables.letter(before.letters[at]).envelope().to().node() == crash.node()) {
         before.remove(at);

@@ -13,15 +13,20 @@ import dev.piecewise.checker.value.ObjectSnapshot;
 import dev.piecewise.checker.value.Values;
 import dev.piecewise.checker.world.World;
 import dev.piecewise.machine.Ref;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Numbers every machine state, message and observer state that a search meets. Thread-safe. */
 public final class InternTables {
   private record Link(Ref<?> from, Ref<?> to) {}
 
   private record ObserversKey(ObjectSnapshot monitors, RefinementState explanation) {}
+
+  /** Nodes that never come back. The empty set has the number 0. */
+  private record GoneNodes(int number, Set<Integer> nodes) {}
 
   /** Equal messages are not the same if one holds {@code List.of} and one a list from a stream. */
   private record Exactly(List<?> values) {
@@ -51,10 +56,12 @@ public final class InternTables {
   private final Interner<Link, Integer> links = new Interner<>();
   private final Interner<Exactly, Observation> observations = new Interner<>();
   private final Interner<ObserversKey, ObserverState> observers = new Interner<>();
+  private final Interner<Set<Integer>, GoneNodes> goneNodes = new Interner<>();
 
   public InternTables(ClosedSystem closedSystem, Coverage coverage) {
     this.closedSystem = closedSystem;
     this.coverage = coverage;
+    numberOf(Set.of());
     nothingSeen =
         observations.intern(new Exactly(List.of()), number -> new Observation(number, List.of()));
   }
@@ -87,9 +94,13 @@ public final class InternTables {
         observers(
                 world.monitors().freeze(closedSystem), withRefinement ? world.explanation() : null)
             .number;
-    for (int index = 0; index < closedSystem.crashes.size(); index++) {
-      packedState.gone |= world.isGone(closedSystem.crashes.get(index).node()) ? goneBit(index) : 0;
+    var gone = new HashSet<Integer>();
+    for (var crash : closedSystem.crashes) {
+      if (world.isGone(crash.node())) {
+        gone.add(crash.node());
+      }
     }
+    packedState.gone = numberOf(gone);
     return packedState;
   }
 
@@ -105,9 +116,18 @@ public final class InternTables {
     return machines;
   }
 
-  /** The bit in {@link PackedState#gone} for the node of one of the wiring's crashes. */
-  long goneBit(int crashIndex) {
-    return 1L << (crashIndex / closedSystem.check.faults().crashes().size());
+  boolean isGone(PackedState packedState, int node) {
+    return packedState.gone != 0 && goneNodes.get(packedState.gone).nodes.contains(node);
+  }
+
+  void loseForGood(PackedState packedState, int node) {
+    var gone = new HashSet<>(goneNodes.get(packedState.gone).nodes);
+    gone.add(node);
+    packedState.gone = numberOf(gone);
+  }
+
+  private int numberOf(Set<Integer> gone) {
+    return goneNodes.intern(gone, number -> new GoneNodes(number, gone)).number;
   }
 
   LocalState localState(int slot, int number) {

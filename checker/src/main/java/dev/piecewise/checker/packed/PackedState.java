@@ -15,8 +15,8 @@ public final class PackedState {
   /** The budgets used so far, in the mixed radix of a {@link BoundCounters}. */
   long spent;
 
-  /** A bit for each node that never comes back. */
-  long gone;
+  /** The number that {@link InternTables} has for the nodes that never come back. */
+  int gone;
 
   /** Each machine's state. Past {@code slotCount} all are 0. */
   int[] slots = new int[16];
@@ -168,7 +168,7 @@ public final class PackedState {
     position = start;
     observers = (int) read(bytes);
     spent = read(bytes);
-    gone = read(bytes);
+    gone = (int) read(bytes);
     slotCount = (int) read(bytes);
     slots = fit(slots, slotCount);
     for (int index = 0; index < slotCount; index++) {
