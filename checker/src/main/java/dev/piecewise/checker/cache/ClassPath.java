@@ -4,17 +4,64 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
 /** Jars and folders, in the order in which they are searched. */
 public record ClassPath(List<Path> entries) {
+  /** Adds what the jars' manifests name, as a class loader does. */
+  public ClassPath {
+    var all = new LinkedHashSet<Path>();
+    entries.forEach(entry -> follow(entry, all));
+    entries = List.copyOf(all);
+  }
+
+  private static void follow(Path entry, Set<Path> all) {
+    if (all.add(entry) && Files.isRegularFile(entry)) {
+      namedByManifestOf(entry).forEach(named -> follow(named, all));
+    }
+  }
+
+  private static List<Path> namedByManifestOf(Path jar) {
+    try (var file = new JarFile(jar.toFile(), false)) {
+      Manifest manifest = file.getManifest();
+      String urls =
+          manifest == null
+              ? null
+              : manifest.getMainAttributes().getValue(Attributes.Name.CLASS_PATH);
+      Path real = jar.toRealPath();
+      return Stream.ofNullable(urls)
+          .flatMap(Pattern.compile("\\s+")::splitAsStream)
+          .filter(url -> !url.isEmpty())
+          .map(url -> real.resolveSibling(pathOf(url)).normalize())
+          .filter(Files::exists)
+          .toList();
+    } catch (IOException _) {
+      return List.of(); // A class loader skips a file that is no jar, too.
+    }
+  }
+
+  /** Unlike a {@code URI}, a manifest may leave any character unescaped. */
+  private static String pathOf(String url) {
+    String path = url.replaceFirst("(?i)^file:(//localhost)?", "");
+    return URLDecoder.decode(
+        path.replace("+", "%2B").replaceAll("%(?!\\p{XDigit}{2})", "%25"), StandardCharsets.UTF_8);
+  }
+
   public static ClassPath ofThisProcess() {
     return new ClassPath(
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
