@@ -11,17 +11,20 @@ import java.util.function.Consumer;
 /** Collects the steps that a spontaneous machine offers. */
 final class ActionCollector implements Actions {
   private final Ref<?> address;
+  private final UserCallback userCallback;
   private final Map<StepInput.Act, Consumer<ModelContext>> steps = new LinkedHashMap<>();
 
-  private ActionCollector(Ref<?> address) {
+  private ActionCollector(Ref<?> address, UserCallback userCallback) {
     this.address = address;
+    this.userCallback = userCallback;
   }
 
   static Map<StepInput.Act, Consumer<ModelContext>> of(
       Spontaneous model, Ref<?> address, String piece) {
-    var actionCollector = new ActionCollector(address);
-    new UserCallback(() -> model.getClass().getSimpleName() + ".offer", () -> piece)
-        .run(() -> model.offer(actionCollector));
+    var userCallback =
+        new UserCallback(() -> model.getClass().getSimpleName() + ".offer", () -> piece);
+    var actionCollector = new ActionCollector(address, userCallback);
+    userCallback.run(() -> model.offer(actionCollector));
     return actionCollector.steps;
   }
 
@@ -42,8 +45,9 @@ final class ActionCollector implements Actions {
 
   private void add(String name, StepInput.Urgency urgency, Consumer<ModelContext> step) {
     if (steps.put(new StepInput.Act(address, name, urgency), step) != null) {
-      throw new IllegalStateException(
-          "two steps are called \"" + name + "\", so a trace could not tell them apart");
+      throw userCallback.objecting(
+          new IllegalStateException(
+              "two steps are called \"" + name + "\", so a trace could not tell them apart"));
     }
   }
 }

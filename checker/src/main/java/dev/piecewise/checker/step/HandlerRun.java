@@ -4,8 +4,6 @@ import static dev.piecewise.checker.step.StepInput.kindOf;
 
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.Violation.Kind;
-import dev.piecewise.checker.agent.Finding;
-import dev.piecewise.checker.agent.NondeterminismDetector;
 import dev.piecewise.checker.value.Values;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
@@ -16,7 +14,6 @@ import dev.piecewise.machine.Ref;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 
 /** One run of one handler. Both kinds of search go through here, so they agree on what it does. */
@@ -34,6 +31,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
   private final boolean audited;
   private final Class<?> machineClass;
   private final HandlerEffects handlerEffects = new HandlerEffects();
+  private final UserCallback userCallback = new UserCallback(this::handler, this::piece);
   private Ref<?> self;
 
   private boolean stopping;
@@ -83,26 +81,12 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
       boolean audited,
       Map<StepInput.Act, Consumer<ModelContext>> offers) {
     var handlerRun = new HandlerRun(closedSystem, home, machineState, stepInput, choices, audited);
-    SearchWorker.enter(handlerRun);
-    NondeterminismDetector.begin(null);
-    Throwable thrown = null;
-    try {
-      handlerRun.dispatch(offers);
-    } catch (RuntimeException | Error e) {
-      thrown = e;
-    }
-    Finding finding = NondeterminismDetector.end();
-    SearchWorker.enter(null);
-    ViolationFound failure =
-        thrown == null
-            ? null
-            : ViolationFound.thrown(thrown, handlerRun.handler(), handlerRun.piece());
-    if (finding != null) {
-      throw ViolationFound.nondeterministic(
-          finding, handlerRun.handler(), handlerRun.piece(), failure);
-    } else if (failure != null) {
-      throw failure;
-    }
+    handlerRun.userCallback.call(
+        handlerRun,
+        () -> {
+          handlerRun.dispatch(offers);
+          return null;
+        });
     if (handlerRun.stopping) {
       machineState.stop();
     }
@@ -189,27 +173,32 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
 
   private void count() {
     if (++effects > MOST_EFFECTS) {
-      throw new ViolationFound(hang("It called its context " + MOST_EFFECTS + " times."), false);
+      throw userCallback.objecting(
+          new ViolationFound(hang("It called its context " + MOST_EFFECTS + " times."), false));
     }
   }
 
   private void requireValue(Object value, String verb) {
     count();
-    Objects.requireNonNull(value, "a message, reminder or stored value is null");
+    if (value == null) {
+      throw userCallback.objecting(
+          new NullPointerException("a message, reminder or stored value is null"));
+    }
     Class<?> mutable = audited ? Values.mutablePart(value) : null;
     if (mutable != null) {
-      throw new ViolationFound(
-          Kind.NONDETERMINISM,
-          handler()
-              + " "
-              + verb
-              + " "
-              + kindOf(value)
-              + ", which holds a mutable "
-              + mutable.getSimpleName(),
-          piece(),
-          "Whoever shares it could change it later. Use records with no equals of their own, Bytes"
-              + " and List.copyOf.");
+      throw userCallback.objecting(
+          new ViolationFound(
+              Kind.NONDETERMINISM,
+              handler()
+                  + " "
+                  + verb
+                  + " "
+                  + kindOf(value)
+                  + ", which holds a mutable "
+                  + mutable.getSimpleName(),
+              piece(),
+              "Whoever shares it could change it later. Use records with no equals of their own,"
+                  + " Bytes and List.copyOf."));
     }
   }
 
@@ -229,7 +218,8 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
   public ModelContext at(Ref<?> address) {
     AddressOwner addressOwner = closedSystem.route(address);
     if (addressOwner == null || addressOwner.home != home) {
-      throw new IllegalArgumentException(address + " is not one of this model's addresses");
+      throw userCallback.objecting(
+          new IllegalArgumentException(address + " is not one of this model's addresses"));
     }
     self = home.isShared() ? address : self;
     return this;
@@ -238,14 +228,18 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
   @Override
   public <M> void send(Ref<M> to, M message) {
     requireValue(message, "sends");
-    AddressOwner target =
-        closedSystem.routeFrom(home.part(), to, to.face().messages().cast(message));
-    var inFlightMessage =
-        new InFlightMessage(target.address(), message, to.node() == self.node() ? self : null);
-    if (audited) {
-      closedSystem.requireNoLeak(home.part(), inFlightMessage);
+    try {
+      AddressOwner target =
+          closedSystem.routeFrom(home.part(), to, to.face().messages().cast(message));
+      var inFlightMessage =
+          new InFlightMessage(target.address(), message, to.node() == self.node() ? self : null);
+      if (audited) {
+        closedSystem.requireNoLeak(home.part(), inFlightMessage);
+      }
+      handlerEffects.emissions.add(new Emission(target, inFlightMessage, self.node(), home.part()));
+    } catch (ViolationFound | ClassCastException objection) {
+      throw userCallback.objecting(objection);
     }
-    handlerEffects.emissions.add(new Emission(target, inFlightMessage, self.node(), home.part()));
   }
 
   /** The name depends only on the creator's own history, never on the schedule. */
@@ -266,7 +260,8 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
   @Override
   public <M> Ref<M> create(Interface<M> face, String name) {
     if (name.indexOf(Ref.GENERATED) >= 0) {
-      throw new IllegalArgumentException("only generated names may contain " + Ref.GENERATED);
+      throw userCallback.objecting(
+          new IllegalArgumentException("only generated names may contain " + Ref.GENERATED));
     }
     return spawn(face, name);
   }
@@ -274,15 +269,19 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
   @SuppressWarnings("unchecked") // Renaming keeps an interface's messages.
   private <M> Ref<M> spawn(Interface<M> face, String name) {
     count();
-    AddressOwner target = closedSystem.routeFrom(home.part(), face.at(self.node(), name), null);
-    handlerEffects.emissions.add(new Emission(target, null, self.node(), home.part()));
-    return (Ref<M>) target.address();
+    try {
+      AddressOwner target = closedSystem.routeFrom(home.part(), face.at(self.node(), name), null);
+      handlerEffects.emissions.add(new Emission(target, null, self.node(), home.part()));
+      return (Ref<M>) target.address();
+    } catch (ViolationFound objection) {
+      throw userCallback.objecting(objection);
+    }
   }
 
   @Override
   public void stop() {
     if (home.isShared()) {
-      throw new IllegalStateException("a shared model cannot stop");
+      throw userCallback.objecting(new IllegalStateException("a shared model cannot stop"));
     }
     stopping = true;
   }

@@ -9,12 +9,22 @@ import dev.piecewise.checker.agent.NondeterminismDetector;
 import java.util.function.Supplier;
 
 /**
- * One call of a user's code that is no step: a predicate, a monitor or an offer. It may throw or
- * hang, as a handler may.
- *
- * @param what names the code, if that has to be reported
+ * One call of a user's code: a handler, a factory, a predicate, a monitor or an offer. It may
+ * throw, hang, rest on the JVM, or catch what the checker throws at it.
  */
-public record UserCallback(Supplier<String> what, Supplier<String> piece) implements WatchedCall {
+public final class UserCallback implements WatchedCall {
+  private final Supplier<String> what;
+  private final Supplier<String> piece;
+
+  /** The first that was thrown into the code, or null. */
+  private RuntimeException objection;
+
+  /** Takes the names of the code and of its piece, in case they have to be reported. */
+  public UserCallback(Supplier<String> what, Supplier<String> piece) {
+    this.what = what;
+    this.piece = piece;
+  }
+
   /** Asks a predicate. Throws {@link ViolationFound} if that throws, or rests on a hash order. */
   public static boolean holds(Condition condition, View view) {
     var userCallback =
@@ -39,9 +49,14 @@ public record UserCallback(Supplier<String> what, Supplier<String> piece) implem
 
   /** Throws {@link ViolationFound} if the code throws. */
   public <T> T call(Supplier<T> code) {
+    return call(this, code);
+  }
+
+  /** The same, for a call that the watchdog is to know as another. */
+  <T> T call(WatchedCall watchedCall, Supplier<T> code) {
     boolean outermost = !SearchWorker.isInCall();
     if (outermost) {
-      SearchWorker.enter(this);
+      SearchWorker.enter(watchedCall);
     }
     try {
       return withoutWatchdog(code);
@@ -76,15 +91,33 @@ public record UserCallback(Supplier<String> what, Supplier<String> piece) implem
     }
   }
 
+  /**
+   * Notes an exception that the checker is about to throw into the code, and that a node would not.
+   * The call then fails with it, even if the code catches it.
+   */
+  RuntimeException objecting(RuntimeException thrown) {
+    objection = objection == null ? thrown : objection;
+    return thrown;
+  }
+
   /** For the checker's own work on a user's objects, which may throw as well. */
   <T> T unwatched(Supplier<T> code) {
+    T value;
     try {
-      return code.get();
-    } catch (CompositionError misuse) {
-      throw misuse;
+      value = code.get();
     } catch (RuntimeException | Error e) {
-      throw ViolationFound.thrown(e, what.get(), piece.get());
+      throw failure(objection == null ? e : objection);
     }
+    if (objection != null) {
+      throw failure(objection);
+    }
+    return value;
+  }
+
+  private RuntimeException failure(Throwable thrown) {
+    return thrown instanceof CompositionError misuse
+        ? misuse
+        : ViolationFound.thrown(thrown, what.get(), piece.get());
   }
 
   void run(Runnable code) {
