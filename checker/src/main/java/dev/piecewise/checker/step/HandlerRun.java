@@ -88,6 +88,9 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
           return null;
         });
     if (handlerRun.stopping) {
+      // It was still running when it asked to create itself, so that makes nothing.
+      handlerRun.handlerEffects.emissions.removeIf(
+          emission -> emission.envelope() == null && emission.target().home == home);
       machineState.stop();
     }
     closedSystem

@@ -42,6 +42,7 @@ final class Handling implements ModelContext, Disk {
   World finish(Memory memory) {
     if (stopped) {
       world.machines().remove(machine);
+      outputs.removeIf(it -> it instanceof Created created && created.machine().equals(machine));
     } else {
       world.machines().put(machine, new Running(memory, true, reminders, syncs));
     }
