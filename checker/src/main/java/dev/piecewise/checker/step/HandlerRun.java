@@ -291,6 +291,9 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
 
   @Override
   public void setTimer(Object reminder, Duration earliest, Duration latest) {
+    if (earliest.compareTo(latest) > 0) {
+      throw new IllegalArgumentException("a timer's earliest time is after its latest");
+    }
     arm(reminder, StepInput.Urgency.TIMER);
     handlerEffects.timers.add(new HandlerEffects.Timer(reminder, earliest, latest));
   }

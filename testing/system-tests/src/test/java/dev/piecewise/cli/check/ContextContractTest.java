@@ -50,6 +50,7 @@ class ContextContractTest {
     AN_EQUAL_REMINDER_REPLACES_A_TIMER("done", "first"),
     LOCAL_MESSAGES_KEEP_THEIR_ORDER("1", "2", "done"),
     A_WRITE_IS_READ_BEFORE_ITS_SYNC("value", "done", "synced"),
+    A_TIMER_NEEDS_A_RANGE("refused", "done"),
     THERE_IS_NO_CHOICE_AMONG_NONE("refused", "done");
 
     private final String heard;
@@ -91,6 +92,8 @@ class ContextContractTest {
           context.disk().sync("synced");
           tell((String) context.disk().get(Bytes.of("key")), context);
         }
+        case A_TIMER_NEEDS_A_RANGE ->
+            context.setTimer("first", Duration.ofSeconds(2), Duration.ofSeconds(1));
         case THERE_IS_NO_CHOICE_AMONG_NONE -> context.choose(0);
       }
     }
