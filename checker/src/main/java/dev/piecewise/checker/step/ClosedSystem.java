@@ -44,6 +44,9 @@ public final class ClosedSystem {
   /** Every crash that the faults allow. */
   public final List<StepInput.CrashNode> crashes = new ArrayList<>();
 
+  /** Whether each monitor's factory was seen to make objects that share nothing. */
+  volatile boolean monitorsVetted;
+
   private final HidingScope subject;
   private final AtomicInteger auditsLeft = new AtomicInteger(AUDITS_WHEN_EXPLAINING);
   private final Map<Ref<?>, AddressOwner> routes = new ConcurrentHashMap<>();

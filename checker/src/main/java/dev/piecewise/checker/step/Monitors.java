@@ -33,6 +33,26 @@ public final class Monitors {
               () -> "the factory of the monitor \"" + watch.name() + "\"",
               () -> closedSystem.composition.name(watch.scope()));
       all.add(userCallback.call(watch.factory()));
+      if (!closedSystem.monitorsVetted) {
+        requireUnshared(all.getLast(), userCallback.call(watch.factory()), watch, closedSystem);
+      }
+    }
+    closedSystem.monitorsVetted = true;
+  }
+
+  /** Searches work on copies, so whoever else holds a part would never see it change. */
+  private static void requireUnshared(
+      Monitor one, Monitor another, Composition.Watch watch, ClosedSystem closedSystem) {
+    Class<?> shared =
+        new UserCallback(() -> "a monitor", closedSystem::subjectName)
+            .unwatched(() -> ObjectSnapshot.sharedPart(one, another));
+    if (shared != null) {
+      throw new ViolationFound(
+          Violation.Kind.NONDETERMINISM,
+          "the monitor \"%s\" shares a mutable %s with other runs"
+              .formatted(watch.name(), shared.getSimpleName()),
+          closedSystem.composition.name(watch.scope()),
+          "Let its factory make all of its state anew. A predicate gets it from the view.");
     }
   }
 
