@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class MisbehavingHandlerTest {
@@ -209,10 +210,21 @@ class MisbehavingHandlerTest {
     }
   }
 
+  static final class FirstMember extends Idle {
+    String first;
+
+    @Override
+    public void receive(Object message, Context context) {
+      first = ((Members) message).names().iterator().next();
+    }
+  }
+
   @Test
-  void aRecordThatHidesTheOrderOfItsSetIsRefused() {
-    Violation violation = violationOf(between(() -> new Greeter(new Members(NAMES)), Idle::new));
-    assertThat(violation.detail()).contains("The constructor of Members copies a set");
+  void aRecordThatCopiesItsSetDoesNotHideItsOrder() {
+    Supplier<Machine<Object>> greeter = () -> new Greeter(new Members(NAMES));
+    assertThat(violationOf(between(greeter, FirstMember::new)).promise())
+        .startsWith("FirstMember.receive(Members) is not deterministic");
+    assertThat(between(greeter, Idle::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
   }
 
   private static final Set<String> NAMES = Set.of("ann", "bob");

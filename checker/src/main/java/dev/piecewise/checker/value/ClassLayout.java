@@ -6,6 +6,8 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -29,7 +31,6 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objenesis.ObjenesisStd;
@@ -110,16 +111,14 @@ final class ClassLayout {
   /** Whether the types alone show that its objects are values, with no sets or maps inside. */
   final boolean flat;
 
-  /**
-   * The fields of a record whose constructor was seen to leave {@link UnorderedCollections} alone.
-   */
-  final Set<Integer> keepingStandIns = ConcurrentHashMap.newKeySet();
-
   /** Begins each of its objects in a snapshot, if it has fields. */
   final ObjectSnapshot.Open opening;
 
   /** Null until it is first read. Threads may each make one. */
   private FieldReader reader;
+
+  /** Null until it is first filled. */
+  private volatile MethodHandle[] setters;
 
   private final Constructor<?> constructor;
   private final ObjectInstantiator<?> instantiator;
@@ -141,7 +140,10 @@ final class ClassLayout {
     boolean composite = kind == Kind.RECORD || kind == Kind.LAMBDA;
     fields = composite || kind == Kind.OBJECT ? fieldsOf(type) : new Field[0];
     constructor = composite ? constructorOf(type, fields) : null;
-    instantiator = kind == Kind.OBJECT ? new ObjenesisStd().getInstantiatorOf(type) : null;
+    instantiator =
+        composite
+            ? new UnsafeFactoryInstantiator<>(type)
+            : kind == Kind.OBJECT ? new ObjenesisStd().getInstantiatorOf(type) : null;
     flat = kind == Kind.ATOM || (kind == Kind.RECORD && isFlat(type, new HashSet<>()));
     opening = new ObjectSnapshot.Open(kind, this, fields.length);
   }
@@ -293,22 +295,35 @@ final class ClassLayout {
     return instantiator.newInstance();
   }
 
-  /** A lambda that has captured nothing yet, for one that is reached from what it captures. */
-  Object blankLambda() {
-    return new UnsafeFactoryInstantiator<>(type).newInstance();
-  }
-
-  /** Completes a {@link #blankLambda}. Reflection cannot set the fields of a hidden class. */
-  void capture(Object lambda, List<Object> values) {
+  /** Completes a record or lambda that was allocated. Reflection cannot set their fields. */
+  Object fill(Object blank, List<Object> values) {
     try {
-      for (int at = 0; at < fields.length; at++) {
-        Agent.trustedLookup()
-            .findSetter(type, fields[at].getName(), fields[at].getType())
-            .invoke(lambda, values.get(at));
+      MethodHandle[] known = setters;
+      if (known == null) {
+        known = findSetters();
+        setters = known;
       }
+      for (int at = 0; at < known.length; at++) {
+        known[at].invokeExact(blank, values.get(at));
+      }
+      return blank;
+    } catch (RuntimeException | Error e) {
+      throw e;
     } catch (Throwable e) {
       throw new IllegalStateException("cannot rebuild a " + type.getName(), e);
     }
+  }
+
+  private MethodHandle[] findSetters() throws ReflectiveOperationException {
+    var found = new MethodHandle[fields.length];
+    for (int at = 0; at < fields.length; at++) {
+      found[at] =
+          Agent.trustedLookup()
+              .findSetter(
+                  fields[at].getDeclaringClass(), fields[at].getName(), fields[at].getType())
+              .asType(MethodType.methodType(void.class, Object.class, Object.class));
+    }
+    return found;
   }
 
   /** A record or lambda, from the values of its fields. */

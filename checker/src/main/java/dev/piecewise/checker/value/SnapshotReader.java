@@ -66,11 +66,7 @@ final class SnapshotReader {
   /** The collections whose order may rest on objects that were not yet complete. */
   private final List<Filling> delicate = new ArrayList<>();
 
-  /** Those of them that are still empty. */
-  private final List<Filling> postponed = new ArrayList<>();
-
   private int position;
-  private int backReferences;
 
   SnapshotReader(Object[] tokens, boolean backwards) {
     this.tokens = tokens;
@@ -102,12 +98,6 @@ final class SnapshotReader {
     return root;
   }
 
-  private void fillPostponed(int from) {
-    List<Filling> due = postponed.subList(from, postponed.size());
-    due.forEach(Filling::attempt);
-    due.clear();
-  }
-
   private Object next() {
     Object token = tokens[position++];
     if (token instanceof ObjectSnapshot.Open open) {
@@ -117,9 +107,8 @@ final class SnapshotReader {
       standIn.takeJvmOrder();
       return standIn;
     } else if (token instanceof ObjectSnapshot.Again again) {
-      backReferences++;
       if (seen.get(again.index()) instanceof ObjectSnapshot.Open unfinished) {
-        seen.set(again.index(), unfinished.shape().blankLambda());
+        seen.set(again.index(), unfinished.shape().allocate());
       }
       return seen.get(again.index());
     }
@@ -132,15 +121,12 @@ final class SnapshotReader {
       case LAMBDA -> {
         return buildLambda(open);
       }
-      case RECORD, OPTIONAL -> {
-        int earlier = postponed.size();
-        int references = backReferences;
-        List<Object> parts = next(open.parts());
-        if (kind == Kind.RECORD) {
-          // Its constructor may look at them, and at any earlier one that its parts lead back to.
-          fillPostponed(backReferences == references ? earlier : 0);
-        }
-        return Values.assemble(kind, open.shape(), parts, false, backwards);
+      case RECORD -> {
+        // Its constructor has run once already, and may copy, change or refuse its parts.
+        return open.shape().fill(open.shape().allocate(), next(open.parts()));
+      }
+      case OPTIONAL -> {
+        return Values.assemble(kind, null, next(open.parts()), false, backwards);
       }
       case FIXED_LIST, FIXED_SET, FIXED_MAP -> {
         return Values.assemble(kind, null, next(open.parts()), (Boolean) next(), backwards);
@@ -171,7 +157,6 @@ final class SnapshotReader {
         List<Object> parts = next(open.parts());
         if (kind != Kind.HASH_SET && kind != Kind.HASH_MAP && asksOtherObjects(object, parts)) {
           delicate.add(new Filling(object, parts));
-          postponed.add(delicate.getLast());
         } else {
           fill(object, parts);
         }
@@ -189,7 +174,7 @@ final class SnapshotReader {
     if (seen.get(index) instanceof ObjectSnapshot.Open) {
       seen.set(index, kept != null ? kept : open.shape().construct(captured.toArray()));
     } else {
-      open.shape().capture(seen.get(index), captured);
+      open.shape().fill(seen.get(index), captured);
     }
     return seen.get(index);
   }

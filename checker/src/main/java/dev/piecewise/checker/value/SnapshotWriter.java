@@ -38,11 +38,6 @@ final class SnapshotWriter {
   private final PlainValues plainValues = PlainValues.ofThisThread();
   private Field lastField;
 
-  private final boolean vetsRecords;
-
-  /** How many sets and maps so far iterate in an order that the checker has not chosen. */
-  private int unruly;
-
   /** Where there is a collection whose order rests on objects that can change, or null. */
   private String delicate;
 
@@ -53,11 +48,6 @@ final class SnapshotWriter {
   private final BitSet keptLambdas = new BitSet();
 
   SnapshotWriter(Object root) {
-    this(root, true);
-  }
-
-  private SnapshotWriter(Object root, boolean vetsRecords) {
-    this.vetsRecords = vetsRecords;
     add(root);
   }
 
@@ -69,7 +59,7 @@ final class SnapshotWriter {
       throw new CannotCopy(
           delicate
               + " is a sorted or linked collection whose copy comes out differently. Order it by"
-              + " its elements alone, and let no record's constructor read it or copy it.");
+              + " its elements alone.");
     }
   }
 
@@ -124,7 +114,6 @@ final class SnapshotWriter {
   }
 
   private void addCompound(Object object, ClassLayout classLayout) {
-    unruly += UnorderedCollections.isUnruly(object, classLayout) ? 1 : 0;
     switch (classLayout.kind) {
       case RECORD -> addRecord(object, classLayout);
       case LAMBDA -> addLambda(object, classLayout);
@@ -167,11 +156,9 @@ final class SnapshotWriter {
       return;
     }
     int before = mutables;
-    int unrulyBefore = unruly;
     addAll(Kind.LAMBDA, classLayout, Values.parts(lambda, classLayout));
     if (mutables == before) {
-      unruly = unrulyBefore; // Its sets get no stand-ins. The agent sees if their order shows.
-
+      // Its sets get no stand-ins. The agent sees if their order shows.
       keptLambdas.set(seen.meet(lambda));
       token(new ObjectSnapshot.Kept(lambda, null));
     } else {
@@ -181,27 +168,8 @@ final class SnapshotWriter {
 
   private void addRecord(Object record, ClassLayout classLayout) {
     open(classLayout.opening);
-    Object[] values = classLayout.read(record);
-    for (int field = 0; field < classLayout.fields.length; field++) {
-      int before = unruly;
-      add(values[field]);
-      if (vetsRecords && unruly > before && !classLayout.keepingStandIns.contains(field)) {
-        requireStandInsKept(record);
-        classLayout.keepingStandIns.add(field);
-      }
-    }
-  }
-
-  /** A record can be rebuilt only by its constructor, which may undo the checker's order. */
-  private static void requireStandInsKept(Object record) {
-    Object copy =
-        new SnapshotReader(new SnapshotWriter(record, false).tokens.toArray(), false).whole();
-    if (new SnapshotWriter(copy, false).unruly > 0) {
-      throw new CannotCopy(
-          "The constructor of "
-              + record.getClass().getSimpleName()
-              + " copies a set or map that has no order, so the order would differ from one JVM to"
-              + " the next. Hold a sorted list, or make the copy before calling the constructor.");
+    for (Object value : classLayout.read(record)) {
+      add(value);
     }
   }
 

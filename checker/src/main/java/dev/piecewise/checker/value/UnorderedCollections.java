@@ -26,17 +26,6 @@ import java.util.function.Predicate;
 final class UnorderedCollections {
   private UnorderedCollections() {}
 
-  /** Whether this is a set or map whose order is up to the JVM. */
-  static boolean isUnruly(Object object, ClassLayout classLayout) {
-    int size =
-        switch (classLayout.kind) {
-          case FIXED_SET, HASH_SET -> ((Set<?>) object).size();
-          case FIXED_MAP, HASH_MAP -> ((Map<?, ?>) object).size();
-          default -> 0;
-        };
-    return size > 1 && classLayout.type.getNestHost() != UnorderedCollections.class;
-  }
-
   static class MutableSet extends LinkedHashSet<Object> implements UnorderedStandIn {
     private boolean hasJvmOrder;
 

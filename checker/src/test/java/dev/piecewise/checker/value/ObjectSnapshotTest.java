@@ -219,13 +219,11 @@ class ObjectSnapshotTest {
   }
 
   @Test
-  void aQueueThatARecordCopiesBeforeItsOrderIsKnownIsRefused() {
+  void aQueueThatARecordCopiesKeepsItsOrder() {
     var original = new Copied();
     original.box.queue().addAll(List.of(1, 2));
 
-    assertThatThrownBy(() -> ObjectSnapshot.of(original))
-        .isInstanceOf(CannotCopy.class)
-        .hasMessageContaining("Copied.box is a sorted or linked collection");
+    assertThat(((Copied) ObjectSnapshot.of(original).thaw()).box.queue().peek()).isEqualTo(2);
   }
 
   @Test
