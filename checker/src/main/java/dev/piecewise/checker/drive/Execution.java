@@ -228,6 +228,9 @@ final class Execution implements Run {
         throw misuse;
       }
       judge();
+      if (violation == null && steps.size() >= sites.size()) {
+        sites.forEach(SimulatedNode::testRequests);
+      }
     } catch (CompositionError notTheLibrarys) {
       throw notTheLibrarys;
     } catch (OutOfMemoryError full) {

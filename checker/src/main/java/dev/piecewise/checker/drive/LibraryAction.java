@@ -35,6 +35,9 @@ final class LibraryAction {
   BooleanSupplier open;
   long dueNanos;
 
+  /** What {@link #open} said at the end of the last step. */
+  boolean isOpen;
+
   /** A delivery's copy, and a copy's delivery. */
   LibraryAction twin;
 

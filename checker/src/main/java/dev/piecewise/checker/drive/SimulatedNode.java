@@ -71,13 +71,22 @@ final class SimulatedNode {
         moves.add(life.timers.peek());
       }
       for (LibraryAction request : life.requests) {
-        if (request.open.getAsBoolean()) {
+        if (request.isOpen) {
           moves.add(request);
         }
       }
     }
     if (life != null && execution.mayCrash(number)) {
       moves.add(crash);
+    }
+  }
+
+  /** This runs the library's code, and so belongs to the step that has just been taken. */
+  void testRequests() {
+    if (urgent() == null) {
+      for (LibraryAction request : life.requests) {
+        request.isOpen = request.open.getAsBoolean();
+      }
     }
   }
 

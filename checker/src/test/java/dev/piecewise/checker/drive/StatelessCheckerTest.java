@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -271,6 +272,31 @@ class StatelessCheckerTest {
     Options impatient = OPTIONS.patience(Duration.ofMillis(300));
     Result result = check.run(impatient);
     assertThat(stepsOf(result)).containsExactly("node 0 starts", "node 0 runs wait");
+    assertThat(result.violation().orElseThrow().kind()).isEqualTo(Kind.HANG);
+    assertThat(check.replay(result.trace().orElseThrow(), impatient).outcome())
+        .isEqualTo(Replay.Outcome.RECURRED);
+    gate.release(2);
+  }
+
+  @Test
+  void theTestOfARequestMayThrow() {
+    violated(
+        alone((_, host) -> host.offer("lead", () -> List.of().iterator().next() != null, () -> {})),
+        Kind.EXCEPTION);
+  }
+
+  @Test
+  void theTestOfARequestMayNeverReturn() {
+    var gate = new Semaphore(0);
+    BooleanSupplier waits =
+        () -> {
+          gate.acquireUninterruptibly();
+          return false;
+        };
+    Check check = alone((_, host) -> host.offer("lead", waits, () -> {}));
+    Options impatient = OPTIONS.patience(Duration.ofSeconds(2));
+    Result result = check.run(impatient);
+    assertThat(stepsOf(result)).containsExactly("node 0 starts");
     assertThat(result.violation().orElseThrow().kind()).isEqualTo(Kind.HANG);
     assertThat(check.replay(result.trace().orElseThrow(), impatient).outcome())
         .isEqualTo(Replay.Outcome.RECURRED);
