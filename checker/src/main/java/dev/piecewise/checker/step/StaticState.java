@@ -80,7 +80,7 @@ public final class StaticState implements StaticUses {
     if (known == null || known.value != value) {
       FIRST_SIGHTS.merge(
           field,
-          new FirstSight(value, new ReachableContents(value)),
+          new FirstSight(value, new ReachableContents(value).asConstants()),
           (first, now) -> first.value == value ? first : now);
     }
     used.putIfAbsent(field, FIRST_SIGHTS.get(field).contents.mayChange() && !hasChanged(field));

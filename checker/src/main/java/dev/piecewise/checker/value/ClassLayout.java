@@ -17,10 +17,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
@@ -111,6 +113,12 @@ final class ClassLayout {
   /** Whether the types alone show that its objects are values, with no sets or maps inside. */
   final boolean flat;
 
+  /** Whether it is a plain class whose fields are all final. */
+  final boolean hasOnlyFinalFields;
+
+  /** Those of its objects that static fields are known to lead to. Replaced, and never changed. */
+  private volatile Set<Object> constants = Set.of();
+
   /** Begins each of its objects in a snapshot, if it has fields. */
   final ObjectSnapshot.Open opening;
 
@@ -145,6 +153,9 @@ final class ClassLayout {
             ? new UnsafeFactoryInstantiator<>(type)
             : kind == Kind.OBJECT ? new ObjenesisStd().getInstantiatorOf(type) : null;
     flat = kind == Kind.ATOM || (kind == Kind.RECORD && isFlat(type, new HashSet<>()));
+    hasOnlyFinalFields =
+        kind == Kind.OBJECT
+            && Stream.of(fields).allMatch(field -> Modifier.isFinal(field.getModifiers()));
     opening = new ObjectSnapshot.Open(kind, this, fields.length);
   }
 
@@ -249,13 +260,29 @@ final class ClassLayout {
   boolean isMutable() {
     return switch (kind) {
       case ATOM, RECORD, OPTIONAL, FIXED_LIST, FIXED_SET, FIXED_MAP, LAMBDA -> false;
-      case OBJECT -> Stream.of(fields).anyMatch(field -> !Modifier.isFinal(field.getModifiers()));
+      case OBJECT -> !hasOnlyFinalFields;
       default -> true;
     };
   }
 
   boolean isLikeARecord() {
-    return !isMutable() && equalsOf(type).getDeclaringClass() != Object.class;
+    return !isMutable() && !equalsOnlyItself();
+  }
+
+  boolean equalsOnlyItself() {
+    return equalsOf(type).getDeclaringClass() == Object.class;
+  }
+
+  synchronized void addConstants(List<Object> objects) {
+    Set<Object> all = Collections.newSetFromMap(new IdentityHashMap<>());
+    all.addAll(constants);
+    all.addAll(objects);
+    constants = all;
+  }
+
+  boolean isConstant(Object object) {
+    Set<Object> known = constants;
+    return !known.isEmpty() && known.contains(object);
   }
 
   /** The values of all its fields. */

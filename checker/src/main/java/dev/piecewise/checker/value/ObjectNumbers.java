@@ -33,6 +33,10 @@ final class ObjectNumbers {
     return -1;
   }
 
+  int count() {
+    return size + (others == null ? 0 : others.size());
+  }
+
   List<Object> all() {
     var all = new ArrayList<>(Arrays.asList(listed).subList(0, size));
     if (others != null) {

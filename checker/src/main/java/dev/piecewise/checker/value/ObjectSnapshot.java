@@ -52,6 +52,27 @@ public final class ObjectSnapshot {
     }
   }
 
+  /**
+   * Follows the parts of an object that can never change, which copies share with the original. Two
+   * such objects are as good as each other, unless code can compare one with a static field.
+   */
+  record Shared(Object object) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Shared that
+          && (Values.isSame(object, that.object) || !(isConstant() || that.isConstant()));
+    }
+
+    @Override
+    public int hashCode() {
+      return 1;
+    }
+
+    private boolean isConstant() {
+      return ClassLayout.of(object).isConstant(object);
+    }
+  }
+
   private final Object[] tokens;
   private final int hash;
 
@@ -118,7 +139,8 @@ public final class ObjectSnapshot {
       Object theirs = other.tokens[at];
       if (!Values.isSame(mine, theirs)
           && !(Objects.equals(mine, theirs)
-              && Values.areEquallyStrict(List.of(mine), List.of(theirs)))) {
+              && (mine instanceof Shared
+                  || Values.areEquallyStrict(List.of(mine), List.of(theirs))))) {
         return false;
       }
     }

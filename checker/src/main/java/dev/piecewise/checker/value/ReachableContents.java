@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TimeZone;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -83,6 +84,7 @@ public final class ReachableContents {
 
   private final List<Holder> holders = new ArrayList<>();
   private final Set<Class<?>> behindHandles = new LinkedHashSet<>();
+  private final List<Object> plainObjects = new ArrayList<>();
   private Class<?> opaque;
 
   public ReachableContents(Object root) {
@@ -102,6 +104,9 @@ public final class ReachableContents {
         if (isPrimitiveArray(object)) {
           holders.add(new Holder(object, List.of(copyOf(object))));
           continue;
+        }
+        if (ClassLayout.of(object).kind == ClassLayout.Kind.OBJECT) {
+          plainObjects.add(object);
         }
         fillCaches(object);
         List<Object> parts = partsOf(object);
@@ -227,6 +232,14 @@ public final class ReachableContents {
   /** A class among the contents that keeps its own elsewhere, so that no change would show. */
   public Optional<Class<?>> opaquePart() {
     return Optional.ofNullable(opaque);
+  }
+
+  /** Tells every {@link ObjectSnapshot} that a static field leads to these objects. */
+  public ReachableContents asConstants() {
+    plainObjects.stream()
+        .collect(Collectors.groupingBy(ClassLayout::of))
+        .forEach(ClassLayout::addConstants);
+    return this;
   }
 
   /** See {@link FieldHandles}. */

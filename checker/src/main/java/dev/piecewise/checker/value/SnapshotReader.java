@@ -143,6 +143,12 @@ final class SnapshotReader {
         for (int field = 0; field < open.parts(); field++) {
           open.shape().set(object, field, next());
         }
+        // This cannot be meant for an object around it, which is shared only if all its parts are.
+        if (position < tokens.length && tokens[position] instanceof ObjectSnapshot.Shared shared) {
+          position++;
+          seen.set(index, shared.object());
+          return shared.object();
+        }
       }
       case ARRAY -> {
         for (int at = 0; at < open.parts(); at++) {

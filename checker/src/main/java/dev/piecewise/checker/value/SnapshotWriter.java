@@ -44,8 +44,11 @@ final class SnapshotWriter {
   /** How many times so far an object that can change was met. */
   private int mutables;
 
-  /** The numbers of the lambdas that copies share with the original. */
-  private final BitSet keptLambdas = new BitSet();
+  /** How many stand-ins so far must be made anew, for a copy that iterates backwards. */
+  private int reversibles;
+
+  /** The numbers of the lambdas and objects that copies share with the original. */
+  private final BitSet kept = new BitSet();
 
   SnapshotWriter(Object root) {
     add(root);
@@ -114,7 +117,9 @@ final class SnapshotWriter {
   }
 
   private void addCompound(Object object, ClassLayout classLayout) {
+    reversibles += UnorderedCollections.isReversible(object) ? 1 : 0;
     switch (classLayout.kind) {
+      case OBJECT -> addObject(object, classLayout);
       case RECORD -> addRecord(object, classLayout);
       case LAMBDA -> addLambda(object, classLayout);
       case OPTIONAL -> addAll(classLayout.kind, null, Values.parts(object, classLayout));
@@ -151,7 +156,7 @@ final class SnapshotWriter {
   private void addLambda(Object lambda, ClassLayout classLayout) {
     int index = seen.meet(lambda);
     if (index >= 0) {
-      mutables += keptLambdas.get(index) ? 0 : 1;
+      mutables += kept.get(index) ? 0 : 1;
       token(new ObjectSnapshot.Again(index));
       return;
     }
@@ -159,10 +164,45 @@ final class SnapshotWriter {
     addAll(Kind.LAMBDA, classLayout, Values.parts(lambda, classLayout));
     if (mutables == before) {
       // Its sets get no stand-ins. The agent sees if their order shows.
-      keptLambdas.set(seen.meet(lambda));
+      kept.set(seen.meet(lambda));
       token(new ObjectSnapshot.Kept(lambda, null));
     } else {
       token(null, 0);
+    }
+  }
+
+  /** One that can never change is not copied, and so stays equal to a constant that holds it. */
+  private void addObject(Object object, ClassLayout classLayout) {
+    int index = seen.meet(object);
+    if (index >= 0) {
+      mutables += kept.get(index) ? 0 : 1;
+      token(new ObjectSnapshot.Again(index));
+      return;
+    }
+    requireSeeded(object);
+    int number = seen.count() - 1;
+    int before = mutables + reversibles;
+    Field holder = lastField;
+    open(classLayout.opening);
+    Object[] values = classLayout.read(object);
+    for (int field = 0; field < classLayout.fields.length; field++) {
+      lastField = classLayout.fields[field];
+      add(values[field]);
+    }
+    if (classLayout.hasOnlyFinalFields && mutables + reversibles == before) {
+      kept.set(number);
+      token(new ObjectSnapshot.Shared(object));
+      return;
+    }
+    mutables++;
+    if (classLayout.isConstant(object) && classLayout.equalsOnlyItself()) {
+      lastField = holder;
+      throw new CannotCopy(
+          where()
+              + " holds a static "
+              + classLayout.type.getSimpleName()
+              + " that can change, and its copy would not equal it. Make it an enum, or give it"
+              + " only final fields and immutable parts.");
     }
   }
 
@@ -180,15 +220,6 @@ final class SnapshotWriter {
       token(new ObjectSnapshot.FilledInJvmOrder());
     }
     switch (kind) {
-      case OBJECT -> {
-        requireSeeded(object);
-        open(classLayout.opening);
-        Object[] values = classLayout.read(object);
-        for (int field = 0; field < classLayout.fields.length; field++) {
-          lastField = classLayout.fields[field];
-          add(values[field]);
-        }
-      }
       case ARRAY -> {
         int length = Array.getLength(object);
         open(new ObjectSnapshot.Open(kind, classLayout, length));

@@ -26,6 +26,12 @@ import java.util.function.Predicate;
 final class UnorderedCollections {
   private UnorderedCollections() {}
 
+  /** Whether this is an immutable stand-in that has more than one order. */
+  static boolean isReversible(Object object) {
+    return (object instanceof FixedSet set && set.size() > 1)
+        || (object instanceof FixedMap map && map.size() > 1);
+  }
+
   static class MutableSet extends LinkedHashSet<Object> implements UnorderedStandIn {
     private boolean hasJvmOrder;
 
