@@ -38,26 +38,19 @@ final class SnapshotWriter {
   private final PlainValues plainValues = PlainValues.ofThisThread();
   private Field lastField;
 
-  private final boolean vetsRecords;
-
-  /** How many sets and maps so far iterate in an order that the checker has not chosen. */
-  private int unruly;
-
   /** Where there is a collection whose order rests on objects that can change, or null. */
   private String delicate;
 
   /** How many times so far an object that can change was met. */
   private int mutables;
 
-  /** The numbers of the lambdas that copies share with the original. */
-  private final BitSet keptLambdas = new BitSet();
+  /** How many stand-ins so far must be made anew, for a copy that iterates backwards. */
+  private int reversibles;
+
+  /** The numbers of the lambdas and objects that copies share with the original. */
+  private final BitSet kept = new BitSet();
 
   SnapshotWriter(Object root) {
-    this(root, true);
-  }
-
-  private SnapshotWriter(Object root, boolean vetsRecords) {
-    this.vetsRecords = vetsRecords;
     add(root);
   }
 
@@ -69,7 +62,7 @@ final class SnapshotWriter {
       throw new CannotCopy(
           delicate
               + " is a sorted or linked collection whose copy comes out differently. Order it by"
-              + " its elements alone, and let no record's constructor read it or copy it.");
+              + " its elements alone.");
     }
   }
 
@@ -124,8 +117,9 @@ final class SnapshotWriter {
   }
 
   private void addCompound(Object object, ClassLayout classLayout) {
-    unruly += UnorderedCollections.isUnruly(object, classLayout) ? 1 : 0;
+    reversibles += UnorderedCollections.isReversible(object) ? 1 : 0;
     switch (classLayout.kind) {
+      case OBJECT -> addObject(object, classLayout);
       case RECORD -> addRecord(object, classLayout);
       case LAMBDA -> addLambda(object, classLayout);
       case OPTIONAL -> addAll(classLayout.kind, null, Values.parts(object, classLayout));
@@ -162,46 +156,60 @@ final class SnapshotWriter {
   private void addLambda(Object lambda, ClassLayout classLayout) {
     int index = seen.meet(lambda);
     if (index >= 0) {
-      mutables += keptLambdas.get(index) ? 0 : 1;
+      mutables += kept.get(index) ? 0 : 1;
       token(new ObjectSnapshot.Again(index));
       return;
     }
     int before = mutables;
-    int unrulyBefore = unruly;
     addAll(Kind.LAMBDA, classLayout, Values.parts(lambda, classLayout));
     if (mutables == before) {
-      unruly = unrulyBefore; // Its sets get no stand-ins. The agent sees if their order shows.
-
-      keptLambdas.set(seen.meet(lambda));
+      // Its sets get no stand-ins. The agent sees if their order shows.
+      kept.set(seen.meet(lambda));
       token(new ObjectSnapshot.Kept(lambda, null));
     } else {
       token(null, 0);
     }
   }
 
-  private void addRecord(Object record, ClassLayout classLayout) {
+  /** One that can never change is not copied, and so stays equal to a constant that holds it. */
+  private void addObject(Object object, ClassLayout classLayout) {
+    int index = seen.meet(object);
+    if (index >= 0) {
+      mutables += kept.get(index) ? 0 : 1;
+      token(new ObjectSnapshot.Again(index));
+      return;
+    }
+    requireSeeded(object);
+    int number = seen.count() - 1;
+    int before = mutables + reversibles;
+    Field holder = lastField;
     open(classLayout.opening);
-    Object[] values = classLayout.read(record);
+    Object[] values = classLayout.read(object);
     for (int field = 0; field < classLayout.fields.length; field++) {
-      int before = unruly;
+      lastField = classLayout.fields[field];
       add(values[field]);
-      if (vetsRecords && unruly > before && !classLayout.keepingStandIns.contains(field)) {
-        requireStandInsKept(record);
-        classLayout.keepingStandIns.add(field);
-      }
+    }
+    if (classLayout.hasOnlyFinalFields && mutables + reversibles == before) {
+      kept.set(number);
+      token(new ObjectSnapshot.Shared(object));
+      return;
+    }
+    mutables++;
+    if (classLayout.isConstant(object) && classLayout.equalsOnlyItself()) {
+      lastField = holder;
+      throw new CannotCopy(
+          where()
+              + " holds a static "
+              + classLayout.type.getSimpleName()
+              + " that can change, and its copy would not equal it. Make it an enum, or give it"
+              + " only final fields and immutable parts.");
     }
   }
 
-  /** A record can be rebuilt only by its constructor, which may undo the checker's order. */
-  private static void requireStandInsKept(Object record) {
-    Object copy =
-        new SnapshotReader(new SnapshotWriter(record, false).tokens.toArray(), false).whole();
-    if (new SnapshotWriter(copy, false).unruly > 0) {
-      throw new CannotCopy(
-          "The constructor of "
-              + record.getClass().getSimpleName()
-              + " copies a set or map that has no order, so the order would differ from one JVM to"
-              + " the next. Hold a sorted list, or make the copy before calling the constructor.");
+  private void addRecord(Object record, ClassLayout classLayout) {
+    open(classLayout.opening);
+    for (Object value : classLayout.read(record)) {
+      add(value);
     }
   }
 
@@ -212,15 +220,6 @@ final class SnapshotWriter {
       token(new ObjectSnapshot.FilledInJvmOrder());
     }
     switch (kind) {
-      case OBJECT -> {
-        requireSeeded(object);
-        open(classLayout.opening);
-        Object[] values = classLayout.read(object);
-        for (int field = 0; field < classLayout.fields.length; field++) {
-          lastField = classLayout.fields[field];
-          add(values[field]);
-        }
-      }
       case ARRAY -> {
         int length = Array.getLength(object);
         open(new ObjectSnapshot.Open(kind, classLayout, length));

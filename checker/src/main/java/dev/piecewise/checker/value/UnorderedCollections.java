@@ -26,15 +26,10 @@ import java.util.function.Predicate;
 final class UnorderedCollections {
   private UnorderedCollections() {}
 
-  /** Whether this is a set or map whose order is up to the JVM. */
-  static boolean isUnruly(Object object, ClassLayout classLayout) {
-    int size =
-        switch (classLayout.kind) {
-          case FIXED_SET, HASH_SET -> ((Set<?>) object).size();
-          case FIXED_MAP, HASH_MAP -> ((Map<?, ?>) object).size();
-          default -> 0;
-        };
-    return size > 1 && classLayout.type.getNestHost() != UnorderedCollections.class;
+  /** Whether this is an immutable stand-in that has more than one order. */
+  static boolean isReversible(Object object) {
+    return (object instanceof FixedSet set && set.size() > 1)
+        || (object instanceof FixedMap map && map.size() > 1);
   }
 
   static class MutableSet extends LinkedHashSet<Object> implements UnorderedStandIn {
