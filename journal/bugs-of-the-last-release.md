@@ -29,9 +29,9 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2003 | `doubt-fills-a-sound-shard` | Shows |  | Open, with this test |
 | B2004 | `large-part-comes-late` | Passes |  |  |
 | B2005 | `debt-to-adds-stays` | Shows |  | Open, with this test |
-| B2006 | `hung-disk-deafens-a-ready-node` | Shows |  | Open, with this test |
+| B2006 | `hung-disk-deafens-a-ready-node` | Shows | Shows | Open, with this test |
 | B2007 | `stop-waits-for-a-slow-disk` | Passes |  |  |
-| B2008 | `sigterm-during-a-start` | Shows |  | Open, with this test |
+| B2008 | `sigterm-during-a-start` | Shows | Shows | Open, with this test |
 | B2009 | `hung-leader-keeps-its-vote` | Passes |  |  |
 | B2010 | `status-is-in-doubt-for-libraries` | Cannot tell | Shows | Open, with this test |
 | B2011 | `one-pipeline-refuses-other-writes` | Shows |  | Open, with this test |
@@ -44,8 +44,8 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2020 | `feed-reads-an-outage-into-memory` | Shows |  | Open, with this test |
 | B2022 | `repeated-drains-lock-the-directory` | Shows |  | Open, with this test |
 | B2023 | `drain-waits-for-a-slow-spare` | Shows |  | Open, with this test |
-| B2024 | `backup-of-large-values-runs-out-of-memory` | Shows |  | Open, with this test |
-| B2025 | `probes-shut-out-by-keep-alive` | Shows |  | Open, with this test |
+| B2024 | `backup-of-large-values-runs-out-of-memory` | Shows | Shows | Open, with this test |
+| B2025 | `probes-shut-out-by-keep-alive` | Shows | Shows | Open, with this test |
 | B2028 | `record-constructor-hides-a-bug` | Shows | Shows | Open, with this test |
 | B2029 | `stand-in-gets-raw-inputs` | Shows | Shows | Open, with this test |
 | B2030 | `plan-does-not-add-up hidden` | Shows | Shows | Open, with this test |
@@ -89,7 +89,7 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2071 | `documents-as-typed trial` | Shows | Passes | [The page is fixed](bug-2062-mistakes-in-the-documents.md) |
 | B2072 | `documents-as-typed traces` | Shows | Passes | [The page is fixed](bug-2062-mistakes-in-the-documents.md) |
 | B2073 | `documents-as-typed multi` | Shows | Passes | [The page is fixed](bug-2062-mistakes-in-the-documents.md) |
-| B2074 | `hot-account-hangs` | Not run | Cannot tell | Open, with this test |
+| B2074 | `hot-account-hangs` | Not run | Shows | Open, with this test |
 | B2105 | `deleting-keys-fills-the-disks` | Shows | Shows | Open, with this test |
 | B2107 | `repair-waits-on-a-filled-spare` | Shows | Shows | Open, with this test |
 | B2108 | `parallel-load-overruns-the-reserve` | Shows | Shows | Open, with this test |

@@ -17,7 +17,7 @@ need(c.wait(60), "a healthy cluster")
 
 
 def bench(seconds, *flags):
-    p = c.verb("bench", "--accounts", ACCOUNTS, "--rate", 1500, "--time", "%ds" % seconds, "--json", *flags, env={"PIECEWISE_JAVA_OPTIONS": "-Xms512m -Xmx1g -XX:-UsePerfData"})
+    p = c.verb("bench", "--accounts", ACCOUNTS, "--rate", 1500, "--time", "%ds" % seconds, "--json", *flags, env={"PIECEWISE_JAVA_OPTIONS": "-Xms1g -XX:SoftMaxHeapSize=1g -Xmx2g -XX:-UsePerfData"})
     need(p.out.startswith("{"), "a report from bench")
     return json.loads(p.out)
 
@@ -35,7 +35,7 @@ def run(least, seconds, *flags):
     need(report["audit_passed"], "an audit that passes")
     unanswered, longest = report["figures"]["unanswered"], float(report["figures"]["all"]["longest_ms"]) / 1000
     say("%d requests had no answer, and the longest wait was %.1f s" % (unanswered, longest))
-    if unanswered or longest > 4: return "%d requests had no answer, and one waited %.1f s" % (unanswered, longest)
+    if unanswered or longest > 4: return "%d requests had no answer, and the longest wait was %.1f s" % (unanswered, longest)
 
 
 run(10**9, 3, "--warm-up", "8s")
