@@ -504,7 +504,9 @@ public record ClusterSnapshot(
         return Optional.of("node " + cold.get() + " is still warming up");
       }
     }
-    return Optional.empty();
+    return status().isOnlyRelay(node)
+        ? Optional.of("it is the only way round a broken link")
+        : Optional.empty();
   }
 
   /** Whether the directory or any shard still has a removed node among its members. */

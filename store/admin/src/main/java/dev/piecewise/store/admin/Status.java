@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
  * The state of a cluster, as {@code status --json} prints it. What is not known is null.
@@ -78,6 +79,17 @@ public record Status(
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean diskFull) {
     public Node {
       brokenLinks = Objects.requireNonNullElse(brokenLinks, List.of());
+    }
+
+    /** Directly, or through one of these. */
+    private boolean reaches(Node other, List<Node> relays) {
+      return isLinkedTo(other)
+          || relays.stream().anyMatch(it -> isLinkedTo(it) && it.isLinkedTo(other));
+    }
+
+    private boolean isLinkedTo(Node other) {
+      return brokenLinks.stream().noneMatch(it -> it.peer() == other.id)
+          && other.brokenLinks.stream().noneMatch(it -> it.peer() == id);
     }
   }
 
@@ -181,7 +193,8 @@ public record Status(
   }
 
   /**
-   * Whether a group has a replica in this zone, and no majority of live votes outside it.
+   * Whether a group has a replica in this zone, and no majority of live votes outside it that reach
+   * each other.
    *
    * @param diagnosis null if it has none
    */
@@ -191,15 +204,33 @@ public record Status(
       diagnosis.causes().forEach((cause, ids) -> ids.forEach(id -> conditions.put(id, cause)));
     }
     List<Node> members = nodes.stream().filter(it -> replicas.contains(it.id())).toList();
-    long votesLeft =
+    List<Node> left = liveBut(it -> zone.equals(it.zone()));
+    List<Node> voting =
         members.stream()
             .filter(it -> !zone.equals(it.zone()) && it.state() != Life.DOWN)
-            .map(it -> conditions.getOrDefault(it.id(), ReplicaCondition.WELL))
-            .filter(ReplicaCondition::countsTowardsQuorum)
-            .count();
+            .filter(
+                it -> conditions.getOrDefault(it.id(), ReplicaCondition.WELL).countsTowardsQuorum())
+            .toList();
+    long votesLeft =
+        voting.stream()
+            .mapToLong(one -> voting.stream().filter(it -> one.reaches(it, left)).count())
+            .max()
+            .orElse(0);
     long voters =
         replicas.stream().filter(id -> conditions.get(id) != ReplicaCondition.REMOVED).count();
     return 2 * votesLeft <= voters && members.stream().anyMatch(it -> zone.equals(it.zone()));
+  }
+
+  /** Whether two other nodes would lose each other without this one, over a broken link. */
+  boolean isOnlyRelay(int node) {
+    List<Node> left = liveBut(it -> it.id() == node);
+    return left.stream()
+        .filter(one -> one.brokenLinks().stream().anyMatch(it -> it.relay() == node))
+        .anyMatch(one -> !left.stream().allMatch(it -> one.reaches(it, left)));
+  }
+
+  private List<Node> liveBut(Predicate<Node> isLost) {
+    return nodes.stream().filter(it -> it.state() != Life.DOWN && !isLost.test(it)).toList();
   }
 
   public long heldBy(int node) {

@@ -50,7 +50,10 @@ enum Refusal {
         && reply instanceof RespReply.Problem(String text)) {
       return new RespReply.Problem(text.replaceFirst("^REFUSED ", "TRYAGAIN "));
     }
-    return reply.equals(ErrorReplies.TRY_AGAIN) && !onlyAsks(request)
+    // One that was refused as it was parsed has its word already.
+    return reply.equals(ErrorReplies.TRY_AGAIN)
+            && !onlyAsks(request)
+            && !(request instanceof Call.Refused)
         ? OF_A_TRANSACTION.problem()
         : reply;
   }

@@ -318,8 +318,10 @@ public final class ClientAccess {
       return Optional.empty();
     } else if (table != UserTable.UNKNOWN) {
       return Optional.of(NOT_LOGGED_IN);
-    } else if (request instanceof Call.Concurrent) {
-      return Optional.of(ErrorReplies.TRY_AGAIN);
+    } else if (request instanceof Call.Concurrent(Command command)) {
+      // An earlier copy of a TXN may have committed.
+      return Optional.of(
+          command instanceof Command.Status ? ErrorReplies.TRY_AGAIN : ErrorReplies.IN_DOUBT);
     }
     // Were MULTI refused, the commands behind it might run one by one.
     boolean isHarmless =

@@ -246,7 +246,8 @@ class ClientAccessTest {
     control = control(false);
     var client = new ClientAccess(control);
     assertThat(errorOf(send(client, "get a"))).startsWith("REFUSED");
-    assertThat(errorOf(send(client, "txn t del a"))).isEqualTo("TRYAGAIN");
+    assertThat(errorOf(send(client, "txn t del a"))).startsWith("INDOUBT");
+    assertThat(errorOf(send(client, "txn.status t"))).isEqualTo("TRYAGAIN");
     control.learn(UserList.NONE, false);
     assertThat(errorOf(send(client, "get a"))).startsWith("REFUSED");
     control.learn(UserList.NONE, true);
