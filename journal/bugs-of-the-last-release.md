@@ -38,7 +38,7 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2014 | `held-key-stalls-the-client payments` | Shows |  | Open, with this test |
 | B2014 | `held-key-stalls-the-client statements` | Shows |  | Open, with the test of another case |
 | B2016 | `slow-link-never-ends` | Shows |  | Open, with this test |
-| B2017 | `balancer-and-cut-off-node` | Shows |  | Open, with this test |
+| B2017 | `balancer-and-cut-off-node` | Shows | Shows | Open, with this test |
 | B2018 | `stale-node-hides-the-others` | Cannot tell |  | [Fixed since](bug-2018-stale-node-hides-the-others.md) |
 | B2019 | `feed-falls-behind-a-busy-shard` | Shows |  | Open, with this test |
 | B2020 | `feed-reads-an-outage-into-memory` | Shows |  | Open, with this test |
@@ -74,7 +74,7 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2055 | `clock-step-stops-the-flush one` | Shows |  | Open, with this test |
 | B2055 | `clock-step-stops-the-flush three` | Shows |  | Open, with the test of another case |
 | B2056 | `poll-rewrites-the-shard stalls` | Shows |  | Open, with the test of another case |
-| B2056 | `poll-rewrites-the-shard writes` | Shows |  | Open, with this test |
+| B2056 | `poll-rewrites-the-shard writes` | Shows | Shows | Open, with this test |
 | B2058 | `own-name-on-loopback` | Cannot tell | Shows | Open, with this test |
 | B2059 | `client-keeps-the-first-hosts-file` | Cannot tell | Shows | Open, with this test |
 | B2060 | `low-ulimit-stops-the-node` | Cannot tell | Shows | Open, with this test |
