@@ -21,6 +21,9 @@ OPEN = "flood", "mixed", "shed"  # the kinds of connection that do not wait for 
 STOP, PAUSE, FLOOD, SHIFTS, NODES = 0, 1, 2, 8, 54  # places in the shared array: for node k, its clock's error, and whether it is a member
 
 
+RESP3 = False
+
+
 def inflate(value):
     """<token:length> stands for a large value: itself, then padding that depends on the token."""
     m = LARGE.match(value)
@@ -40,22 +43,24 @@ def encode(words):
     return ("*%d\r\n" % len(words) + "".join(["$%d\r\n%s\r\n" % (len(w), w) for w in words])).encode("latin1")
 
 
-def parse(buffer, at):
+def parse(buffer, at, three=False):
     """One reply and where it ends. IndexError if it is not all there."""
     end = buffer.find(b"\r\n", at)
     if end < 0: raise IndexError
     line, at = buffer[at:end].decode("latin1"), end + 2
     kind = line[:1]
     if kind == ":": return int(line[1:]), at
+    if three and line == "_": return None, at
+    if three and kind == "%": kind, line = "*", "*%d" % (2 * int(line[1:]))
     if kind not in ("$", "*"): return line, at
     size = int(line[1:])
-    if size < 0: return None, at
+    if size < 0: return "?a null of RESP2" if three else None, at
     if kind == "$":
         if len(buffer) < at + size + 2: raise IndexError
         return "$" + deflate(buffer[at:at + size].decode("latin1")), at + size + 2
     items = []
     for _ in range(size):
-        item, at = parse(buffer, at)
+        item, at = parse(buffer, at, three)
         items.append(item)
     return items, at
 
@@ -90,6 +95,8 @@ class Connection:
         self.port, self.written, self.unread, self.looked, self.polled, self.drained = self.socket.getsockname()[1], 0, collections.deque(), 0, 0, True
         loop.selector.register(self.socket, selectors.EVENT_READ, self)
         loop.connections.append(self)
+        self.three = self.greeting = RESP3 and loop.made % 2 == 0
+        if self.greeting: self.name += ".library"; self.out += b"HELLO 3\r\n"; self.written += len(self.out)
 
     def send(self, words, then=None):
         words = [str(w) for w in words]
@@ -124,9 +131,12 @@ class Connection:
         self.got += data; self.drained = len(data) < 1 << 20
         at, now = 0, self.loop.now()
         while at < len(self.got):
-            try: reply, at = parse(self.got, at)
+            try: reply, at = parse(self.got, at, self.three)
             except IndexError: break
             except ValueError: reply, at = "?" + repr(bytes(self.got[at:at + 60])), len(self.got)
+            if self.greeting:  # its reply is not recorded; a node that is starting may refuse HELLO
+                self.greeting, self.three = False, isinstance(reply, list)
+                continue
             if self.unread and self.unread[0] is self.waiting[0]: self.unread.popleft()
             self.answer(self.waiting.popleft() if self.waiting else [now, ["!nothing"], None, 0, None, None], now, reply)
         del self.got[:at]

@@ -183,7 +183,7 @@ class Cluster:
         self.folder, self.journal, self.shared, self.cores, self.allowed = folder, journal, shared, cores, cores
         self.founders, self.members, self.next, self.plain = nodes, list(range(nodes)), nodes, set()
         self.processes, self.paused, self.leaving, self.last, self.shift = {}, set(), set(), None, None
-        self.witnesses = self.witnessed_by(self)
+        self.witnesses, self.knobs, self.small = self.witnessed_by(self), None, nodes > 16
         os.makedirs(folder)
         with open(folder + "/cluster.json", "w") as f:
             json.dump({"name": "promises", "shards": shards, "nodes": [dict(zip(("client", "peer"), addresses(k).split(","))) for k in range(nodes)],
@@ -221,9 +221,11 @@ class Cluster:
         for node in nodes:
             if self.running(node) or node not in self.members: continue
             env = {**os.environ, "PIECEWISE_JAVA_OPTIONS": "-Xms256m -Xmx1g -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=%d" % (2 + 2 * (node % 2))}
+            if self.small: env["PIECEWISE_JAVA_OPTIONS"] = "-Xms128m -Xmx400m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=1"
             if self.shift:
                 if not os.path.exists(self.data(node) + ".shift"): self.set_clock(node, 0)
                 env.update(LD_PRELOAD=self.shift, SHIFT_FILE=self.data(node) + ".shift")
+            if self.knobs: env.update(self.knobs.environment(self.data(node)), LD_PRELOAD=" ".join([self.knobs.library] + [self.shift] * bool(self.shift)))
             with open(self.data(node) + ".log", "a") as log:
                 log.write("--- started at %.1f\n" % self.journal.now()); log.flush()
                 self.processes[node] = subprocess.Popen(["taskset", "-c", ",".join(map(str, self.cores))] + self.command(node), stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env, start_new_session=True)
@@ -360,6 +362,7 @@ class Faults:
 
     def __init__(self, cluster, seed, rate, only):
         self.c, self.j, self.shared, self.rate, self.only = cluster, cluster.journal, cluster.shared, rate, only
+        self.long = 1  # how many times longer the spells of overload are
         self.calm = False  # holds overload back while the cluster is meant to get well
         self.seed, self.r, self.over, self.placing, self.wrong, self.errors = seed, random.Random("%s/faults" % seed), threading.Event(), threading.Lock(), set(), []
 
@@ -403,7 +406,7 @@ class Faults:
         while self.rate and not self.over.wait(r.uniform(12, 26)):
             while self.calm and not self.over.wait(0.2): pass
             began, cores, rate = self.j.now(), self.c.cores[:r.choice([2, 3, 3, 4])], int(self.rate * 2 ** r.uniform(-1, 1))
-            self.shared[FLOOD], length = rate, r.uniform(10, 20)
+            self.shared[FLOOD], length = rate, r.uniform(10, 20) * self.long
             self.c.pin(cores)
             while self.j.now() < began + (6 if self.calm else length) and not self.over.wait(0.2): pass
             self.shared[FLOOD] = 0
@@ -571,7 +574,7 @@ class Faults:
             self.j.note(leaseless=nodes, since=since)
             if how == "cut" and not c.mend(): return None
             w.start(one, two); w.signal([one, two], False)
-            self.j.expect(205, any(c.listens([victim]) or ask(victim, "PING") == "+PONG" for _ in range(2)) or victim not in c.members, "a node serves again once it reaches two witnesses", victim)
+            self.j.expect(237, any(c.listens([victim]) or ask(victim, "PING") == "+PONG" for _ in range(2)) or victim not in c.members, "a node serves again once it reaches two witnesses", victim)
             return "%s and %s, by %s%s" % (one, two, how, " from node %d" % victim * (kind == "unreached"))
         c.cut(links(everyone, [one])) if kind == "cut" else w.signal([one], True) if kind in ("pause", "away") else w.kill(one)
         since = self.j.now()

@@ -220,13 +220,13 @@ class AllGoBack(Fault):
 @fault("all-go-back-after-the-lease")
 class AllGoBackAfterTheLease(Fault):
     """All witnesses have been out of reach for a lease when the snapshots are taken. Nothing may be confirmed after those, so nothing is lost when all disks go back to them."""
-    images, promise, has_control = (0, 1, 2), 205, False
+    images, promise, has_control = (0, 1, 2), 237, False
 
     def strike(self):
         c, nodes, w = self.c, self.c.members[:], self.c.witnesses
         w.signal(w.names, True); since = self.j.now() + cluster.LEASE + 0.1
         time.sleep(cluster.LEASE + 3); c.copy(*nodes); time.sleep(6)
-        self.j.expect(205, all(map(unsure, replies := self.writes(nodes, 4))), "no write is confirmed without the witnesses", replies)
+        self.j.expect(237, all(map(unsure, replies := self.writes(nodes, 4))), "no write is confirmed without the witnesses", replies)
         self.j.note(leaseless=nodes, since=since)
         c.kill(*nodes); w.signal(w.names, False)
         how = self.go_back(*nodes)

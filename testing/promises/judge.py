@@ -5,7 +5,7 @@ from clients import CONSTANTS, LARGE, OPENING, page as is_page
 NEVER = float("inf")
 READS = {"GET", "MGET", "EXISTS", "TYPE", "STRLEN", "GETRANGE"}
 INTEGER, FLOAT, DATE = re.compile(r"(0|-?[1-9][0-9]*)$"), re.compile(r"[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"), re.compile(r"@(\d{13})$")
-NOT_RUN = "-TRYAGAIN (a TXN got INDOUBT where its node had to refuse it)"
+NOT_RUN = "-TRYAGAIN (a TXN got INDOUBT where its node had to refuse it, or said that it had)"
 STOPPED = "-TRYAGAIN (no reply from a node that stopped on SIGTERM)"  # once its word is checked, every refusal begins with -TRYAGAIN here
 EXACT = decimal.Context(prec=400)
 
@@ -264,11 +264,11 @@ class Judge:
             if words[0][0] == "!" or starts(reply, "!"): continue
             was_paused = arrived and any(a < sent and arrived < b for a, b in self.pauses.get(node, ()))
             is_alone, is_leaseless = (any(a < sent and answered < b for a, b in spans.get(node, ())) for spans in (self.alone, self.leaseless))
-            if (was_paused or is_alone or is_leaseless) and words[0] == "TXN" and starts(reply, "-INDOUBT"):
+            if words[0] == "TXN" and starts(reply, "-INDOUBT") and (was_paused or is_alone or is_leaseless or "this copy had no effect" in reply):
                 reply = line[5] = NOT_RUN  # the word does not show a refusal, so its effect is sought instead
             if is_leaseless and words[0] not in ("MULTI", "ECHO") and reply != "+QUEUED":
-                tally[205, "commands to a node that had been without two witnesses for a lease"] += 1
-                if not starts(reply, "-REFUSED", "-TRYAGAIN", "-EXECABORT"): self.bad((205,), "a node answered without a lease", line)
+                tally[237, "commands to a node that had been without two witnesses for a lease"] += 1
+                if not starts(reply, "-REFUSED", "-TRYAGAIN", "-EXECABORT"): self.bad((237,), "a node answered without a lease", line)
             if was_paused and words[0] not in ("MULTI", "ECHO") and reply != "+QUEUED":
                 tally[162, "commands that arrived during a pause"] += 1
                 if not starts(reply, "-REFUSED", "-TRYAGAIN", "-EXECABORT"): self.bad((162,), "a command that arrived during a pause of over 2 s was run", line)
@@ -300,6 +300,10 @@ class Judge:
         _, node, opened, closed, last, _ = lines[-1]
         death = next((e for e in self.events if e.get("died") == node and e["since"] <= closed and opened <= e["t"]), {}) if last == ["!close", "node"] else {}
         for line in lines:
+            if line[0].endswith(".library") and line[4][0] == "TXN" and starts(line[5], "-TRYAGAIN", "-INDOUBT"):
+                self.count(190, "refused or doubtful TXNs of libraries")
+                if line[5] == "-TRYAGAIN": self.bad((190,), "a library got -TRYAGAIN for a TXN", line)
+            if line[4][0] == "TXN.STATUS" and starts(line[5], "-INDOUBT"): self.bad((19, 26), "TXN.STATUS was refused with -INDOUBT", line)
             if starts(line[5], "-REFUSED", "-TRYAGAIN") and line[5] != NOT_RUN:
                 if line[4][0] == "TXN" or (line[5] != "-TRYAGAIN" if line[4][0] == "TXN.STATUS" else not line[5].startswith("-REFUSED ")): self.bad((19,), "a refusal with the wrong word", line[:5] + [" " + line[5]])
                 line[5] = line[5].replace("-REFUSED", "-TRYAGAIN")

@@ -157,3 +157,27 @@ class LargeValues(Known):
 
     def afterwards(self):
         self.j.expect(32, set(got := self.insist(*[["STRLEN", key] for key in self.large])) <= {self.size}, "the large values have their length", got[:5])
+
+
+@fault("second-loss")
+class SecondLoss(Known):
+    """A node loses its disk. Just as it begins to copy, a second loses its own, and the third, which has led all along, is paused for some seconds. That is beyond *Disks*,
+    so a shard may stop, and then gets `recover`. But nothing may be answered wrongly, and the leader has every write. Control: the second node only restarts."""
+    shards = 1
+
+    def strike(self):
+        c, recovered = self.c, 0
+        for _ in range(3):
+            first, second = self.r.sample([1, 2], 2)
+            need(until(lambda: c.well(60) and c.last["shards"][0]["leader"] == 0, 60), "node 0 leads")
+            c.kill(first); c.replace_disk(first, False); c.start(first); c.listens([first], 20); time.sleep(self.r.random() / 2)
+            c.signal([0], True); c.kill(second)
+            if not self.control: c.replace_disk(second, False)
+            c.start(second); c.listens([second], 8); time.sleep(self.r.choice([1, 5])); c.signal([0], False)
+            if not c.well(25):
+                self.j.say(c.ills()[:700]); began = self.j.now()
+                code, out = c.admin("recover", "--accept-data-loss", "--timeout", "60s"); recovered += 1
+                self.j.expect(53, code == 0, "recover ends well", out)
+                for node in c.members: self.j.note(died=node, since=began)
+            time.sleep(4)
+        return "three times, of which %d needed recover" % recovered

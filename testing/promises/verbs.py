@@ -114,11 +114,11 @@ def operate(j, folder):
     j.expect(63, where.get("slot") == slot("t81") and any(x["id"] == where["shard"] and x["slots"][0][0] <= slot("t81") <= x["slots"][0][1] for x in s["shards"]), "locate gives the slot and shard", where)
     wire(j)
     j.expect(138, (got := [http(1, path) for path in ("/", "/status.json", "/metrics", "/ready", "/health")]) == [200] * 5, "the HTTP address serves its five pages", got)
-    exits(206, 0, "guard", "add", "ledger:*")
+    exits(238, 0, "guard", "add", "ledger:*")
     writes = [["INCR", "ledger:a"], ["MSET", "free", 1, "ledger:a", 1], ["RENAME", "loaded0", "ledger:a"], ["DEL", "ledger:a"]]
     got = [ask(k, *words) for k in range(5) for words in writes]
-    j.expect(206, all(str(reply).startswith("-NOPERM") for reply in got), "no node lets a plain write at a guarded key", got)
-    j.expect(206, (got := insist(1, "TXN", "guarded", "ADD", "ledger:a", 1)) == "+COMMITTED", "a TXN writes a guarded key", got)
+    j.expect(238, all(str(reply).startswith("-NOPERM") for reply in got), "no node lets a plain write at a guarded key", got)
+    j.expect(238, (got := insist(1, "TXN", "guarded", "ADD", "ledger:a", 1)) == "+COMMITTED", "a TXN writes a guarded key", got)
     to = folder + "/backup"
     cursor = exits(98, 0, "backup", "--to", to, "--json").get("cursor", "")
     exits(98, 2, "backup", "--to", to); exits(108, 2, "feed", "--after", cursor[:9] + "AB"[cursor[9:10] == "A"] + cursor[10:])
@@ -164,6 +164,16 @@ def operate(j, folder):
     j.expect(120, len(got := ask(3, "NODES")) == 4, "NODES leaves a removed node out", got)
     becomes(61, "all is well after up", well)
     for node in range(4): strike(node, signal.SIGKILL)
+    time.sleep(1)
+    for path in glob.glob("/dev/shm/piecewise-*.run"): os.remove(path)  # as a reboot does; the run has a /dev/shm of its own
+    for node in range(1, 4): run("start", node)
+    time.sleep(15)
+    j.expect(85, clients.unsure(got := ask(2, *loaded, timeout=10)), "after a reboot of all, the shards of a node that stays down wait", str(got)[:200])
+    exits(85, 0, "resume")
+    j.expect(85, (got := insist(2, *loaded)) == values, "resume ends the wait", str(got)[:200])
+    exits(63, 0, "start", 0)
+    becomes(61, "all is well after resume", well)
+    for node in range(4): strike(node, signal.SIGKILL)
     os.kill(int(open(d + "/witness-0.pid").read()), signal.SIGKILL)
     time.sleep(1); shutil.rmtree(d + "/witness-0")
     run("start", "witness-0")
@@ -176,7 +186,7 @@ def operate(j, folder):
     exits(85, 0, "witness", "reset", "witness-0", "--old-are-off")
     becomes(84, "the new witness is in use", lambda s: well(s) and [w["state"] for w in s["witnesses"]] == ["up"])
     j.expect(85, (got := insist(2, *loaded)) == values, "a reset ends the wait", str(got)[:200])
-    j.expect(206, str(got := insist(3, "INCR", "ledger:a")).startswith("-NOPERM"), "a guard outlasts all that", got)
+    j.expect(238, str(got := insist(3, "INCR", "ledger:a")).startswith("-NOPERM"), "a guard outlasts all that", got)
 
 
 def replay(j, folder):
