@@ -13,6 +13,9 @@ An independent test then led a running reader to a copy that had taken over its 
 
 **Cost.** A cursor from before the copy was made does not open on the copy, nor on a cluster that has moved most of its nodes at once.
 
-**What is left.** The copies that keep their original's identity, as in B2012, still take its cursors.
+**What is left.** The copies that keep their original's identity, as in B2012, still take its cursors. A script shows that on real processes. Two cures are left to try:
+
+- Sum the generation, and take a cursor of the present one or of an ancestor. The original then refuses the copy's cursors, but the copy still takes the original's.
+- Let a log leap by a random number after a recovery. That serves both ways, but lengthens every cursor, which holds the differences between its shards' numbers.
 
 **Tests.** `ForkedClusterTest`. `OldFoldersTest.cursorsGoOnThroughOldAndNewWrites` has the earlier releases' cursors.
