@@ -29,23 +29,23 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2003 | `doubt-fills-a-sound-shard` | Shows |  | Open, with this test |
 | B2004 | `large-part-comes-late` | Passes |  |  |
 | B2005 | `debt-to-adds-stays` | Shows |  | Open, with this test |
-| B2006 | `hung-disk-deafens-a-ready-node` | Shows |  | Open, with this test |
+| B2006 | `hung-disk-deafens-a-ready-node` | Shows | Shows | Open, with this test |
 | B2007 | `stop-waits-for-a-slow-disk` | Passes |  |  |
-| B2008 | `sigterm-during-a-start` | Shows |  | Open, with this test |
+| B2008 | `sigterm-during-a-start` | Shows | Shows | Open, with this test |
 | B2009 | `hung-leader-keeps-its-vote` | Passes |  |  |
-| B2010 | `status-is-in-doubt-for-libraries` | Cannot tell | Shows | Open, with this test |
+| B2010 | `status-is-in-doubt-for-libraries` | Cannot tell | Shows | [Fixed](bug-2010-status-in-doubt.md) |
 | B2011 | `one-pipeline-refuses-other-writes` | Shows |  | Open, with this test |
 | B2014 | `held-key-stalls-the-client payments` | Shows |  | Open, with this test |
 | B2014 | `held-key-stalls-the-client statements` | Shows |  | Open, with the test of another case |
 | B2016 | `slow-link-never-ends` | Shows |  | Open, with this test |
-| B2017 | `balancer-and-cut-off-node` | Shows |  | Open, with this test |
+| B2017 | `balancer-and-cut-off-node` | Shows | Shows | Open, with this test |
 | B2018 | `stale-node-hides-the-others` | Cannot tell |  | [Fixed since](bug-2018-stale-node-hides-the-others.md) |
 | B2019 | `feed-falls-behind-a-busy-shard` | Shows |  | Open, with this test |
 | B2020 | `feed-reads-an-outage-into-memory` | Shows |  | Open, with this test |
 | B2022 | `repeated-drains-lock-the-directory` | Shows |  | Open, with this test |
 | B2023 | `drain-waits-for-a-slow-spare` | Shows |  | Open, with this test |
-| B2024 | `backup-of-large-values-runs-out-of-memory` | Shows |  | Open, with this test |
-| B2025 | `probes-shut-out-by-keep-alive` | Shows |  | Open, with this test |
+| B2024 | `backup-of-large-values-runs-out-of-memory` | Shows | Shows | Open, with this test |
+| B2025 | `probes-shut-out-by-keep-alive` | Shows | Shows | Open, with this test |
 | B2028 | `record-constructor-hides-a-bug` | Shows | Shows | Open, with this test |
 | B2029 | `stand-in-gets-raw-inputs` | Shows | Shows | Open, with this test |
 | B2030 | `plan-does-not-add-up hidden` | Shows | Shows | Open, with this test |
@@ -74,7 +74,7 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2055 | `clock-step-stops-the-flush one` | Shows |  | Open, with this test |
 | B2055 | `clock-step-stops-the-flush three` | Shows |  | Open, with the test of another case |
 | B2056 | `poll-rewrites-the-shard stalls` | Shows |  | Open, with the test of another case |
-| B2056 | `poll-rewrites-the-shard writes` | Shows |  | Open, with this test |
+| B2056 | `poll-rewrites-the-shard writes` | Shows | Shows | Open, with this test |
 | B2058 | `own-name-on-loopback` | Cannot tell | Shows | Open, with this test |
 | B2059 | `client-keeps-the-first-hosts-file` | Cannot tell | Shows | Open, with this test |
 | B2060 | `low-ulimit-stops-the-node` | Cannot tell | Shows | Open, with this test |
@@ -89,7 +89,7 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2071 | `documents-as-typed trial` | Shows | Passes | [The page is fixed](bug-2062-mistakes-in-the-documents.md) |
 | B2072 | `documents-as-typed traces` | Shows | Passes | [The page is fixed](bug-2062-mistakes-in-the-documents.md) |
 | B2073 | `documents-as-typed multi` | Shows | Passes | [The page is fixed](bug-2062-mistakes-in-the-documents.md) |
-| B2074 | `hot-account-hangs` | Not run | Cannot tell | Open, with this test |
+| B2074 | `hot-account-hangs` | Not run | Shows | Open, with this test |
 | B2105 | `deleting-keys-fills-the-disks` | Shows | Shows | Open, with this test |
 | B2107 | `repair-waits-on-a-filled-spare` | Shows | Shows | Open, with this test |
 | B2108 | `parallel-load-overruns-the-reserve` | Shows | Shows | Open, with this test |
