@@ -10,13 +10,19 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** One of an {@link SpillStore}'s shelves. */
 final class DiskBackedMap<K, V> implements SpillableMap<K, V> {
   /** A value in memory, or the knowledge that there is none. */
   private static final class Item<V> {
     V value;
+
+    /** The disk may have another value. It stays set, since a step may still hold this one. */
     boolean unsaved;
+
+    /** The disk may be wrong about whether there is a value, which a ceiling has to know. */
+    boolean unlisted;
 
     /** So a value that comes and goes in memory needs no deletion. */
     boolean neverSaved;
@@ -26,7 +32,7 @@ final class DiskBackedMap<K, V> implements SpillableMap<K, V> {
   private final int number;
   private Map<K, Item<V>> recent = new HashMap<>();
   private Map<K, Item<V>> older = new HashMap<>();
-  private boolean anyUnsaved;
+  private boolean anyUnlisted;
   private boolean anyOnDisk;
 
   /** While an excerpt is made: what each key that has been used had before. Otherwise null. */
@@ -44,25 +50,23 @@ final class DiskBackedMap<K, V> implements SpillableMap<K, V> {
         && !(item.value instanceof Record
             || item.value instanceof Bytes
             || item.value instanceof Enum<?>)) {
-      change(item, item.value);
+      item.unsaved = true;
     }
     return item.value;
   }
 
   @Override
   public void put(K key, V value) {
-    change(item(key, used != null), value);
+    Item<V> item = item(key, used != null);
+    item.value = value;
+    item.unsaved = true;
+    item.unlisted = true;
+    anyUnlisted = true;
   }
 
   @Override
   public void remove(K key) {
     put(key, null);
-  }
-
-  private void change(Item<V> item, V value) {
-    item.value = value;
-    item.unsaved = true;
-    anyUnsaved = true;
   }
 
   @SuppressWarnings("unchecked") // Only values of this shelf are under its keys.
@@ -90,10 +94,10 @@ final class DiskBackedMap<K, V> implements SpillableMap<K, V> {
   @Override
   @SuppressWarnings("unchecked") // The interface asks for keys that are Bytes.
   public K ceiling(K key) {
-    if (anyUnsaved) {
-      save(older);
-      save(recent);
-      anyUnsaved = false;
+    if (anyUnlisted) {
+      save(older, item -> item.unlisted);
+      save(recent, item -> item.unlisted);
+      anyUnlisted = false;
     }
     byte[] row = spillStore.table.ceiling(spillStore.rowKey(number, key));
     if (row == null || ByteBuffer.wrap(row).getInt() != number) {
@@ -127,17 +131,17 @@ final class DiskBackedMap<K, V> implements SpillableMap<K, V> {
 
   /** Drops from memory whatever has not been used since the last turn. */
   void turn() {
-    save(older);
+    save(older, item -> item.unsaved);
     older = recent;
     recent = new HashMap<>();
   }
 
-  private void save(Map<K, Item<V>> items) {
+  private void save(Map<K, Item<V>> items, Predicate<Item<V>> due) {
     var rows = new ArrayList<ScratchTable.Row>();
     items.forEach(
         (key, item) -> {
-          if (item.unsaved && (item.value != null || !item.neverSaved)) {
-            item.unsaved = false;
+          if (due.test(item) && (item.value != null || !item.neverSaved)) {
+            item.unlisted = false;
             item.neverSaved = false;
             byte[] value = item.value == null ? null : spillStore.pickle(item.value);
             rows.add(new ScratchTable.Row(spillStore.rowKey(number, key), value));
