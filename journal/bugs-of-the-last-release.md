@@ -70,7 +70,7 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2050 | `captured-monitor-passes` | Shows | Shows | Open, with this test |
 | B2051 | `nodes-0-and-64-are-one` | Shows | Shows | Open, with this test |
 | B2052 | `shelf-forgets-a-change ceiling` | Shows | Shows | [Fixed since](bug-2052-ceiling-loses-a-change.md) |
-| B2053 | `shelf-forgets-a-change shared` | Shows | Shows | Open, with this test |
+| B2053 | `shelf-forgets-a-change shared` | Shows | Shows | [Fixed since](bug-2053-spilled-value-loses-its-sharing.md) |
 | B2055 | `clock-step-stops-the-flush one` | Shows |  | Open, with this test |
 | B2055 | `clock-step-stops-the-flush three` | Shows |  | Open, with the test of another case |
 | B2056 | `poll-rewrites-the-shard stalls` | Shows |  | Open, with the test of another case |

@@ -1,6 +1,8 @@
 package dev.piecewise.checker.conform;
 
 import com.esotericsoftware.kryo.Kryo;
+import com.esotericsoftware.kryo.KryoException;
+import com.esotericsoftware.kryo.ReferenceResolver;
 import com.esotericsoftware.kryo.Registration;
 import com.esotericsoftware.kryo.Serializer;
 import com.esotericsoftware.kryo.io.Input;
@@ -49,10 +51,32 @@ final class ModelSerializer {
 
   private ModelSerializer() {}
 
+  /** Equal keys give equal bytes, whatever objects they share. */
+  static Kryo forScratchKeys() {
+    return forScratch(null);
+  }
+
+  /** What is shared within a value stays shared. */
+  static Kryo forScratchValues() {
+    return forScratch(
+        new MapReferenceResolver() {
+          /** An object that is built from its parts does not yet exist while they are read. */
+          @Override
+          @SuppressWarnings("rawtypes") // As in the library.
+          public Object getReadObject(Class type, int id) {
+            Object shared = super.getReadObject(type, id);
+            if (shared == null) {
+              throw new KryoException("an immutable " + type.getName() + " leads to itself");
+            }
+            return shared;
+          }
+        });
+  }
+
   /** Classes get numbers as they are met, so only this object can read what it writes. */
-  static Kryo forScratch() {
+  private static Kryo forScratch(ReferenceResolver references) {
     return prepared(
-        new Kryo() {
+        new Kryo(references) {
           @Override
           @SuppressWarnings("rawtypes") // As in the library.
           public Registration getRegistration(Class type) {

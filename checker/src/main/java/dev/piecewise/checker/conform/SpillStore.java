@@ -1,6 +1,7 @@
 package dev.piecewise.checker.conform;
 
 import com.esotericsoftware.kryo.Kryo;
+import com.esotericsoftware.kryo.KryoException;
 import com.esotericsoftware.kryo.io.Input;
 import com.esotericsoftware.kryo.io.Output;
 import dev.piecewise.machine.Bytes;
@@ -21,7 +22,8 @@ final class SpillStore implements RecordingPartition.Storage, AutoCloseable {
 
   private final long turnBytes;
   private final List<DiskBackedMap<?, ?>> shelves = new ArrayList<>();
-  private final Kryo kryo = ModelSerializer.forScratch();
+  private final Kryo keys = ModelSerializer.forScratchKeys();
+  private final Kryo values = ModelSerializer.forScratchValues();
   private final Output out = new Output(4096, -1);
   private long bytesIn;
 
@@ -54,18 +56,31 @@ final class SpillStore implements RecordingPartition.Storage, AutoCloseable {
 
   /** Keys that are {@link Bytes} keep their order. */
   byte[] rowKey(int shelf, Object key) {
-    byte[] bytes = key instanceof Bytes plain ? plain.unwrap() : pickle(key);
+    byte[] bytes = key instanceof Bytes plain ? plain.unwrap() : pickle(keys, key);
     return ByteBuffer.allocate(Integer.BYTES + bytes.length).putInt(shelf).put(bytes).array();
   }
 
   byte[] pickle(Object value) {
+    return pickle(values, value);
+  }
+
+  private byte[] pickle(Kryo kryo, Object value) {
     out.reset();
     kryo.writeClassAndObject(out, value);
     return out.toBytes();
   }
 
   Object unpickle(byte[] bytes) {
-    return kryo.readClassAndObject(new Input(bytes));
+    try {
+      return values.readClassAndObject(new Input(bytes));
+    } catch (KryoException failure) {
+      Throwable cause = failure;
+      while (cause.getCause() != null) {
+        cause = cause.getCause();
+      }
+      throw new ValidationInconclusive(
+          "a value of its model cannot be read back from disk: " + cause);
+    }
   }
 
   @Override
