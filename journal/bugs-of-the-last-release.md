@@ -60,7 +60,7 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2039 | `handler-swallows-the-refusal` | Shows | Shows | Open, with this test |
 | B2040 | `pass-outlives-an-edited-jar` | Shows | Shows | Open, with this test |
 | B2041 | `sibling-cannot-create-by-name` | Shows | Shows | Open, with this test |
-| B2042 | `conform-takes-a-stop-for-a-crash` | Shows | Shows | Open, with this test |
+| B2042 | `conform-takes-a-stop-for-a-crash` | Shows | Shows | [Fixed since](bug-2042-stop-taken-for-a-crash.md) |
 | B2044 | `copy-at-the-same-addresses` | Not run | Shows | Open, with this test |
 | B2046 | `copy-chases-the-feed move sets size=1024 rate=1000 trip=10` | Shows |  | Open, with this test |
 | B2046 | `copy-chases-the-feed move transfers rate=4300 trip=20` | Passes |  | Open, with the test of another case |

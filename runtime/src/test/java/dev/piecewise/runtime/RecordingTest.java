@@ -73,6 +73,21 @@ class RecordingTest {
             RecordKind.STARTED, RecordKind.CRASHED, RecordKind.STARTED, RecordKind.CRASHED);
   }
 
+  @Test
+  void aCrashShowsEvenIfEveryMachineHadStopped() throws Exception {
+    try (var recorder = new Recorder(0, scope(0), Stage.CODEC)) {
+      started(recorder).stopping();
+    }
+    try (var recorder = new Recorder(0, scope(0), Stage.CODEC)) {
+      started(recorder).stopping();
+      started(recorder);
+    }
+    assertThat(read(recording(0)))
+        .map(it -> it.kind().name())
+        .containsExactly(
+            "STARTED", "STOPPED", "CRASHED", "STARTED", "STOPPED", "STARTED", "CRASHED");
+  }
+
   /** A copy of a running node's folder is what a kill would have left. */
   @Test
   void whatHasNotLeftTheRingSurvivesAKill() throws Exception {

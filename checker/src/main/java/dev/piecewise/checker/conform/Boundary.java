@@ -8,8 +8,18 @@ import java.util.List;
  *
  * @param machines the main interface of the real machines that the model stands for
  * @param visible the interfaces on which their messages count
+ * @param stopsAreCrashes whether a machine that stops counts as a crash of its node
  */
-public record Boundary(Interface<?> machines, List<Interface<?>> visible) {
+public record Boundary(Interface<?> machines, List<Interface<?>> visible, boolean stopsAreCrashes) {
+  public Boundary(Interface<?> machines, List<Interface<?>> visible) {
+    this(machines, visible, false);
+  }
+
+  /** For machines that are stopped from outside, which their model knows only as a crash. */
+  public Boundary withStopsAsCrashes() {
+    return new Boundary(machines, visible, true);
+  }
+
   boolean shows(RecordedStep recordedStep) {
     return recordedStep.kind() != RecordedStep.Kind.NOTED
         && recordedStep.machine().face().equals(machines)

@@ -2,7 +2,6 @@ package dev.piecewise.checker.conform;
 
 import dev.piecewise.checker.conform.ModelStepContext.Letter;
 import dev.piecewise.machine.BrokenPromise;
-import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.SharedModel;
 import dev.piecewise.machine.UnexpectedInput;
 import java.util.ArrayDeque;
@@ -20,6 +19,7 @@ public final class GuidedValidator<M extends SharedModel<?>> implements TraceVal
 
   private final String name;
   private final Boundary boundary;
+  private final CrashRule crashRule;
   private final M model;
   private final Guide<M> guide;
   private final Deque<RecordedStep> ahead = new ArrayDeque<>();
@@ -29,6 +29,7 @@ public final class GuidedValidator<M extends SharedModel<?>> implements TraceVal
   public GuidedValidator(String name, Boundary boundary, M model, Guide<M> guide) {
     this.name = name;
     this.boundary = boundary;
+    crashRule = new CrashRule(boundary);
     this.model = model;
     this.guide = guide;
   }
@@ -87,7 +88,12 @@ public final class GuidedValidator<M extends SharedModel<?>> implements TraceVal
     void run() {
       try {
         if (boundary.shows(recordedStep)) {
-          abstracted().ifPresent(this::match);
+          CrashRule.Effect effect = crashRule.next(recordedStep);
+          if (effect == CrashRule.Effect.NO_CRASH) {
+            abstracted().ifPresent(this::match);
+          } else {
+            effect.apply(recordedStep, model, expectedSends);
+          }
         }
         guide.notice(recordedStep, this);
       } catch (UnexpectedInput rejection) {
@@ -106,11 +112,6 @@ public final class GuidedValidator<M extends SharedModel<?>> implements TraceVal
     }
 
     private void match(RecordedStep abstracted) {
-      if (recordedStep.isEnd()) {
-        expectedSends.forgive(recordedStep);
-        model.crashed(recordedStep.node(), Crash.INTACT_DISK);
-        return;
-      }
       if (recordedStep.isSend() && expectedSends.dueAt(recordedStep) == null) {
         maySend = true;
         guide.explain(recordedStep, this);

@@ -39,6 +39,7 @@ final class ModelSerializer {
           GuidedValidator.class,
           SearchingValidator.class,
           Boundary.class,
+          CrashRule.class,
           ExpectedSends.class,
           ModelStepContext.class);
 

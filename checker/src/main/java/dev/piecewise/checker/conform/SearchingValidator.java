@@ -3,7 +3,6 @@ package dev.piecewise.checker.conform;
 import dev.piecewise.checker.conform.ModelStepContext.Letter;
 import dev.piecewise.checker.value.ObjectSnapshot;
 import dev.piecewise.machine.BrokenPromise;
-import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.SharedModel;
 import dev.piecewise.machine.UnexpectedInput;
 import java.util.ArrayDeque;
@@ -29,6 +28,7 @@ public final class SearchingValidator implements TraceValidator {
 
   private final String name;
   private final Boundary boundary;
+  private final CrashRule crashRule;
   private List<Candidate> candidates;
   private long explained;
 
@@ -36,6 +36,7 @@ public final class SearchingValidator implements TraceValidator {
   public SearchingValidator(String name, Boundary boundary, SharedModel<?> model) {
     this.name = name;
     this.boundary = boundary;
+    crashRule = new CrashRule(boundary);
     candidates = List.of(new Candidate((SharedModel<Object>) model, new ExpectedSends()));
   }
 
@@ -51,7 +52,11 @@ public final class SearchingValidator implements TraceValidator {
 
   @Override
   public void follow(RecordedStep recordedStep) {
-    if (!boundary.shows(recordedStep) || recordedStep.kind() == RecordedStep.Kind.STARTED) {
+    if (!boundary.shows(recordedStep)) {
+      return;
+    }
+    CrashRule.Effect effect = crashRule.next(recordedStep);
+    if (recordedStep.kind() == RecordedStep.Kind.STARTED) {
       return;
     }
     Optional<RecordedStep> abstracted =
@@ -68,7 +73,7 @@ public final class SearchingValidator implements TraceValidator {
     var next = new LinkedHashSet<ObjectSnapshot>();
     var allowed = new TreeSet<String>();
     try {
-      explore(abstracted.get(), next, allowed);
+      explore(abstracted.get(), effect, next, allowed);
     } catch (UnexpectedInput rejection) {
       throw new ConformanceViolation(
           recordedStep, "The sender broke a promise: " + rejection.getMessage() + ".");
@@ -86,19 +91,24 @@ public final class SearchingValidator implements TraceValidator {
   }
 
   /** Takes hidden steps in every order, and from each state tries to do what the entry shows. */
-  private void explore(RecordedStep recordedStep, Set<ObjectSnapshot> next, Set<String> allowed) {
+  private void explore(
+      RecordedStep recordedStep,
+      CrashRule.Effect effect,
+      Set<ObjectSnapshot> next,
+      Set<String> allowed) {
     var seen = new LinkedHashSet<>(candidates.stream().map(ObjectSnapshot::of).toList());
     for (var waiting = new ArrayDeque<>(seen); !waiting.isEmpty(); ) {
       ObjectSnapshot state = waiting.remove();
       var candidate = (Candidate) state.thaw();
       Letter due = candidate.debts().dueAt(recordedStep);
-      if (recordedStep.isEnd()) {
-        candidate.debts().forgive(recordedStep);
-        candidate.model().crashed(recordedStep.node(), Crash.INTACT_DISK);
+      if (effect != CrashRule.Effect.NO_CRASH) {
+        effect.apply(recordedStep, candidate.model(), candidate.debts());
         next.add(ObjectSnapshot.of(candidate));
       } else if (due != null) {
         allowed.add(due.toString());
         pay(candidate, recordedStep, next);
+      } else if (recordedStep.kind() == RecordedStep.Kind.STOPPED) {
+        next.add(state);
       } else if (!recordedStep.isSend()) {
         for (Outcome taken :
             outcomes(state, recordedStep, (it, by) -> it.receive(recordedStep.message(), by))) {

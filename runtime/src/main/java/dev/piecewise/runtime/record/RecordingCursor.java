@@ -1,5 +1,6 @@
 package dev.piecewise.runtime.record;
 
+import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Envelope;
@@ -14,13 +15,22 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /** A place in one node's recording, which moves through its lives and skips other subjects. */
 final class RecordingCursor implements Closeable {
-  private record Watched(Ref<?> machine, String subject) {}
+  private record Watched(Ref<?> machine, String subject) {
+    Sort sort() {
+      return new Sort(machine.face(), subject);
+    }
+  }
+
+  /** The machines that one model stands for. */
+  private record Sort(Interface<?> face, String subject) {}
 
   final int node;
 
@@ -32,6 +42,10 @@ final class RecordingCursor implements Closeable {
   private final Predicate<String> subjects;
   private final Codec codec;
   private final IntObjectMap<Watched> running = new IntObjectHashMap<>();
+
+  /** The last of each sort to stop in this life. It shows the crash if none of its sort runs. */
+  private final Map<Sort, Watched> stopped = new LinkedHashMap<>();
+
   private final Deque<RecordedAction> here = new ArrayDeque<>();
   private IncarnationRecording incarnationRecording;
   private RecordStream recordStream;
@@ -105,7 +119,13 @@ final class RecordingCursor implements Closeable {
           add(running.get(recordStream.number), RecordKind.STARTED, null, null);
         }
       }
-      case STOPPED -> add(running.remove(recordStream.number), RecordKind.STOPPED, null, null);
+      case STOPPED -> {
+        Watched watched = running.remove(recordStream.number);
+        if (watched != null) {
+          stopped.put(watched.sort(), watched);
+          add(watched, RecordKind.STOPPED, null, null);
+        }
+      }
       default -> {
         Watched watched = running.get(recordStream.number);
         if (watched != null) {
@@ -123,17 +143,18 @@ final class RecordingCursor implements Closeable {
     } else if (!incarnationRecording.running) {
       stamp = Math.max(stamp, incarnationRecording.clock);
       running.values().forEach(watched -> add(watched, RecordKind.CRASHED, null, null));
+      running.values().forEach(watched -> stopped.remove(watched.sort()));
+      stopped.values().forEach(watched -> add(watched, RecordKind.CRASHED, null, null));
     }
     running.clear();
+    stopped.clear();
   }
 
   private void add(Watched watched, RecordKind recordKind, Ref<?> to, Object message) {
-    if (watched != null) {
-      int bytes = message == null ? 0 : recordStream.length;
-      here.add(
-          new RecordedAction(
-              stamp, watched.subject(), watched.machine(), recordKind, to, message, bytes));
-    }
+    int bytes = message == null ? 0 : recordStream.length;
+    here.add(
+        new RecordedAction(
+            stamp, watched.subject(), watched.machine(), recordKind, to, message, bytes));
   }
 
   private Envelope envelope() throws IOException {

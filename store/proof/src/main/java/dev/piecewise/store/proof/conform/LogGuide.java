@@ -19,7 +19,7 @@ import java.util.Map;
  */
 final class LogGuide implements Guide<LogModel> {
   static final Boundary BOUNDARY =
-      new Boundary(Log.REPLICA, List.of(Log.REPLICA, Log.CLIENT, Log.OWNER));
+      new Boundary(Log.REPLICA, List.of(Log.REPLICA, Log.CLIENT, Log.OWNER)).withStopsAsCrashes();
 
   private static final ModelAction DEPOSE = ModelAction.of("depose the leader");
 

@@ -26,7 +26,8 @@ import java.util.Set;
  */
 final class PlacementGuide implements Guide<PlacementModel> {
   static final Boundary BOUNDARY =
-      new Boundary(NodeAgent.INTERFACES.getFirst(), List.of(Placement.DESK, Placement.CLIENT));
+      new Boundary(NodeAgent.INTERFACES.getFirst(), List.of(Placement.DESK, Placement.CLIENT))
+          .withStopsAsCrashes();
 
   private final Map<Long, ChangeOutcome> foreseen = new HashMap<>();
   private boolean ended;

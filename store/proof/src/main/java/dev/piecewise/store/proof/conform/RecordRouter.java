@@ -4,7 +4,9 @@ import dev.piecewise.checker.conform.RecordedStep;
 import dev.piecewise.checker.conform.TraceValidator;
 import dev.piecewise.checker.conform.ValidationInconclusive;
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Encoder;
+import dev.piecewise.runtime.record.RecordKind;
 import dev.piecewise.runtime.record.RecordedAction;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
@@ -12,7 +14,9 @@ import dev.piecewise.store.table.TableBatch;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 
 /** Hands each record to the model that has to explain it, and each commit to the guide above. */
@@ -33,6 +37,9 @@ final class RecordRouter {
   private final Map<String, Stack> stacks = new HashMap<>();
   private final Map<Integer, TraceValidator> clients = new HashMap<>();
 
+  /** The store's models take a stop for a crash, so a later crash is no news of these. */
+  private final Set<Ref<?>> stopped = new HashSet<>();
+
   RecordRouter(
       ValidatorFactory validatorFactory,
       int lineages,
@@ -51,6 +58,13 @@ final class RecordRouter {
 
   /** Returns whether more is wanted. */
   boolean route(RecordedAction next) {
+    if (next.kind() == RecordKind.STOPPED) {
+      stopped.add(next.machine());
+    } else if (next.kind() == RecordKind.STARTED) {
+      stopped.remove(next.machine());
+    } else if (next.kind() == RecordKind.CRASHED && stopped.remove(next.machine())) {
+      return true;
+    }
     Stack stack = stacks.computeIfAbsent(next.subject(), this::stackOf);
     if (stack == null) {
       return true;

@@ -43,15 +43,16 @@ import java.util.stream.Stream;
 final class ShardGuide implements Guide<ShardModel> {
   static final Boundary BOUNDARY =
       new Boundary(
-          Shard.REPLICA,
-          List.of(
               Shard.REPLICA,
-              Shard.CLIENT,
-              PeerShard.SHARD,
-              RecoveryPointCheck.SHARD,
-              RecoveryPointCheck.FETCHER,
-              Resharding.SHARD,
-              Resharding.DIRECTOR));
+              List.of(
+                  Shard.REPLICA,
+                  Shard.CLIENT,
+                  PeerShard.SHARD,
+                  RecoveryPointCheck.SHARD,
+                  RecoveryPointCheck.FETCHER,
+                  Resharding.SHARD,
+                  Resharding.DIRECTOR))
+          .withStopsAsCrashes();
 
   /**
    * An abort may overtake a vote that is cast but not yet committed. Then it is delivered again.
