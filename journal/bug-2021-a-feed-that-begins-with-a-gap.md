@@ -13,12 +13,13 @@ Two shards that share no transaction have nothing but clocks to compare their pa
 - `feed` says how many it left out, and gives the cursor before them.
 - Each answer carries its leader's clock. If two differ by over 250 ms beyond the round trips, nothing is left out, and `feed` says that it cannot tell from when it is complete.
 
-**Two mistakes in the first fix,** which an independent test found:
+**Mistakes in the first fixes,** which independent tests found:
 
 | | What happened | Cause | Now |
 |---|---|---|---|
 | B2145 | A busy cluster's first feed still began with gaps | Whatever a shard committed after its own first answer was let through, though others did not log yet | That rule is gone. It was to guard against a clock that had been ahead, which now shows as a log that begins in the future |
-| B2146 | With one clock 200 ms behind, 17 to 27 payments that every shard had kept were left out | Clocks within 250 ms were compared with no margin | The measured difference is the margin, on both sides of the time that is printed |
+| B2146 | With one clock 200 ms behind, 17 to 27 payments that every shard had kept were left out | Clocks within 250 ms were compared with no margin | The measured difference is the margin, for what is left out |
+| B2182 | With one clock 60 ms behind, a payment that was sent after the printed time was left out | The measured difference is a lower bound, and slow first answers hid it | The printed time has the whole 250 ms as its margin. The gap before that time remains |
 
 **What is left.** While the clocks differ, the lines from before the printed time may have gaps. A clock that was behind, and has been put right or has lost the lead, cannot be seen. Its shard's oldest lines may then be among those that are counted and left out.
 

@@ -26,10 +26,13 @@ public final class FeedStart {
   /** Null until the logs' first batches have been passed. */
   private FeedCursor earliest;
 
-  /** The feed has every transaction that was sent later. Empty if the clocks cannot tell. */
+  /**
+   * The feed has every transaction that was sent later, even if slow answers hide some skew. Empty
+   * if the clocks cannot tell.
+   */
   public Optional<Instant> completeAfter() {
     return trustsClocks()
-        ? Optional.of(Instant.ofEpochMilli(completeAfterMillis + skewMillis))
+        ? Optional.of(Instant.ofEpochMilli(completeAfterMillis + MOST_SKEW_MILLIS))
         : Optional.empty();
   }
 

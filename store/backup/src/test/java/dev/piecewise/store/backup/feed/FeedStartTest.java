@@ -32,7 +32,7 @@ class FeedStartTest {
     FeedProtocol feed = feedAfter(Optional.empty());
 
     assertThat(read(feed)).containsExactly(50L, 60L);
-    assertThat(feed.start().completeAfter()).contains(Instant.ofEpochMilli(40));
+    assertThat(feed.start().completeAfter()).contains(Instant.ofEpochMilli(40 + 250));
     assertThat(feed.start().leftOut()).isEqualTo(2);
     assertThat(read(feedAfter(Optional.of(feed.start().earliest()))))
         .containsExactly(20L, 30L, 50L, 60L);
@@ -56,7 +56,7 @@ class FeedStartTest {
     feed.start().noteSkew(15);
 
     assertThat(read(feed)).containsExactly(30L, 50L, 60L);
-    assertThat(feed.start().completeAfter()).contains(Instant.ofEpochMilli(55));
+    assertThat(feed.start().completeAfter()).contains(Instant.ofEpochMilli(40 + 250));
   }
 
   @Test
