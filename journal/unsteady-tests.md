@@ -75,6 +75,10 @@ The time itself is held by `DeadlinesTest` and `CallDeadlinesTest` in virtual ti
 The first now takes readings, each after a refusal, until `status` and the metrics all show the full disks. The second waits for one status in which a disk is full and no shard is. The third judges the first status in which the shard has a leader.
 The replies to its `TXN` and `EXEC` still have one try, amid an unbroken spell of refusals.
 
+A second reader calls the first two a little weaker, since a `status` that flapped between right and wrong would pass. No promise is about that instant, and the nodes' own views of each other lag, so they stay so.
+
+**`HoldsTest`** failed a third run. That was no race in the test, but [a wrong answer](bug-2093-late-capture.md).
+
 [The other tests](tests-under-stalls.md) were then read for the same mistakes, and run under stalls.
 
 ## Why `DurabilityTest` is so costly
