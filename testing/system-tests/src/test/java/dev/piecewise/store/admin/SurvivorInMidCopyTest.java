@@ -111,8 +111,13 @@ class SurvivorInMidCopyTest {
     try (Client client = cluster.connect(0)) {
       assertThat(insist(client, "MSET", "b", "100", "a", "0")).isEqualTo(OK);
       fill(client, OLD_PAGES);
-      long opened = logOf(cluster, 0).stored();
-      until(() -> logOf(cluster, 2).applied() >= opened);
+      long opened = Math.max(logOf(cluster, 0).stored(), logOf(cluster, 1).stored());
+      // A stop does not save the table, and a log forgets only what its table has saved.
+      until(
+          () -> {
+            fill(client, 1);
+            return logOf(cluster, 2).forgotten() >= opened;
+          });
       cluster.terminate(2);
       cluster.await("it has stopped", _ -> !cluster.runs(2));
       if (beganBlank) {
