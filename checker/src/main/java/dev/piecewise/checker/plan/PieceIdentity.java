@@ -52,7 +52,7 @@ public record PieceIdentity(
       code.add(List.of(Set.copyOf(binding.faces()), binding.factory().apply(example).getClass()));
       List<Ref<?>> sampled = own.isEmpty() ? List.of(example) : own;
       for (Ref<?> address : withSize ? sampled : List.<Ref<?>>of()) {
-        size.add(List.of(address, ObjectSnapshot.of(binding.factory().apply(address))));
+        size.add(List.of(address, withConstants(binding.factory().apply(address))));
       }
     }
     code.add(primitivePiece.links());
@@ -77,10 +77,15 @@ public record PieceIdentity(
   /** Its class and what it captures. One that cannot be copied equals only itself. */
   private static Object pictureOf(Object factory) {
     try {
-      return ObjectSnapshot.of(factory);
+      return withConstants(factory);
     } catch (CannotCopy _) {
       return factory;
     }
+  }
+
+  private static Object withConstants(Object root) {
+    ObjectSnapshot picture = ObjectSnapshot.of(root);
+    return List.of(picture, picture.namesOfConstants());
   }
 
   @Override

@@ -1,9 +1,11 @@
 package dev.piecewise.checker.value;
 
+import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * An immutable picture of an object graph. Two graphs that no deterministic code could tell apart
@@ -113,6 +115,17 @@ public final class ObjectSnapshot {
       }
     }
     return false;
+  }
+
+  /**
+   * For each object that copies share, the static fields of its own source file that hold it. These
+   * tell constants that look alike apart, whether or not a search has read them.
+   */
+  public List<Set<Field>> namesOfConstants() {
+    return Arrays.stream(tokens)
+        .filter(Shared.class::isInstance)
+        .map(token -> StaticFields.holding(((Shared) token).object()))
+        .toList();
   }
 
   /** A new graph like the one pictured. */
