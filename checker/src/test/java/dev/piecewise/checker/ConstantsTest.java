@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.checker.Fixtures.Greeter;
 import dev.piecewise.checker.Fixtures.Idle;
+import dev.piecewise.checker.value.ObjectSnapshot;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Constants of plain classes, which equal only themselves. */
@@ -111,5 +114,56 @@ class ConstantsTest {
   void aConstantThatWouldHaveToBeCopiedIsRefused() {
     assertThat(violationOf(between(() -> new Greeter(1), Biller::new), OPTIONS).detail())
         .contains("Biller.tariff holds a static Tariff");
+  }
+
+  static final class Rate {
+    static final Rate USUAL = new Rate(7);
+    final int price;
+    final IntUnaryOperator total;
+
+    Rate(int each) {
+      price = each;
+      total = count -> count * price;
+    }
+  }
+
+  static final class Adder extends Idle {
+    IntUnaryOperator total;
+    Rate rate;
+
+    @Override
+    public void start(Context context) {
+      rate = Rate.USUAL;
+      total = rate.total;
+    }
+
+    @Override
+    public void receive(Object message, Context context) {
+      Require.that(rate.equals(Rate.USUAL) && total.equals(rate.total), "it is the usual rate");
+    }
+  }
+
+  @Test
+  void aConstantThatPointsBackToItselfStaysItself() {
+    assertThat(between(() -> new Greeter(1), Adder::new).run(OPTIONS).verdict())
+        .isEqualTo(Verdict.EXHAUSTED);
+    for (Object first : List.of(Rate.USUAL, Rate.USUAL.total)) {
+      List<Object> parts = List.of(first, Rate.USUAL, Rate.USUAL.total);
+      assertThat(ObjectSnapshot.of(parts).thaw()).isEqualTo(parts);
+    }
+  }
+
+  static final class Meter {
+    final IntSupplier next = () -> ++this.count[0];
+    final int[] count = {0};
+  }
+
+  @Test
+  void aCycleThatLeadsToSomethingMutableIsCopied() {
+    var meter = new Meter();
+    var copy = (Meter) ObjectSnapshot.of(meter).thaw();
+    assertThat(copy.next.getAsInt()).isEqualTo(1);
+    assertThat(copy.count).containsExactly(1);
+    assertThat(meter.count).containsExactly(0);
   }
 }

@@ -177,8 +177,10 @@ final class SnapshotReader {
     seen.add(open);
     List<Object> captured = next(open.parts());
     Object kept = next();
-    if (seen.get(index) instanceof ObjectSnapshot.Open) {
-      seen.set(index, kept != null ? kept : open.shape().construct(captured.toArray()));
+    if (kept != null) {
+      seen.set(index, kept);
+    } else if (seen.get(index) instanceof ObjectSnapshot.Open) {
+      seen.set(index, open.shape().construct(captured.toArray()));
     } else {
       open.shape().fill(seen.get(index), captured);
     }

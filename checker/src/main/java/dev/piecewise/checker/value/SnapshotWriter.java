@@ -6,6 +6,7 @@ import dev.piecewise.checker.value.ClassLayout.Kind;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -49,6 +50,9 @@ final class SnapshotWriter {
 
   /** The numbers of the lambdas and objects that copies share with the original. */
   private final BitSet kept = new BitSet();
+
+  /** The numbers of those that were met again, and lead to something which must be copied. */
+  private final BitSet copied = new BitSet();
 
   SnapshotWriter(Object root) {
     add(root);
@@ -156,8 +160,7 @@ final class SnapshotWriter {
   private void addLambda(Object lambda, ClassLayout classLayout) {
     int index = seen.meet(lambda);
     if (index >= 0) {
-      mutables += kept.get(index) ? 0 : 1;
-      token(new ObjectSnapshot.Again(index));
+      addAgain(lambda, index);
       return;
     }
     int before = mutables;
@@ -175,8 +178,7 @@ final class SnapshotWriter {
   private void addObject(Object object, ClassLayout classLayout) {
     int index = seen.meet(object);
     if (index >= 0) {
-      mutables += kept.get(index) ? 0 : 1;
-      token(new ObjectSnapshot.Again(index));
+      addAgain(object, index);
       return;
     }
     requireSeeded(object);
@@ -204,6 +206,46 @@ final class SnapshotWriter {
               + " that can change, and its copy would not equal it. Make it an enum, or give it"
               + " only final fields and immutable parts.");
     }
+  }
+
+  /** One that points back to itself is met again before all its parts have been written. */
+  private void addAgain(Object object, int index) {
+    if (!kept.get(index) && !copied.get(index)) {
+      (needsNoCopy(object, new ObjectNumbers()) ? kept : copied).set(index);
+    }
+    mutables += kept.get(index) ? 0 : 1;
+    token(new ObjectSnapshot.Again(index));
+  }
+
+  private static boolean needsNoCopy(Object object, ObjectNumbers met) {
+    if (object == null) {
+      return true;
+    }
+    ClassLayout layout = ClassLayout.of(object);
+    if (layout.flat || layout.kind == Kind.LOGGER || layout.kind == Kind.UNSUPPORTED) {
+      return true; // Each is kept as it is, or refused where it is written.
+    } else if (layout.isMutable() || UnorderedCollections.isReversible(object)) {
+      return false;
+    } else if (met.meet(object) >= 0) {
+      return true;
+    }
+    Collection<?> parts =
+        switch (layout.kind) {
+          case OBJECT -> Arrays.asList(layout.read(object));
+          case FIXED_SET -> (Set<?>) object;
+          case FIXED_MAP ->
+              Stream.concat(
+                      ((Map<?, ?>) object).keySet().stream(),
+                      ((Map<?, ?>) object).values().stream())
+                  .toList();
+          default -> Values.parts(object, layout);
+        };
+    for (Object part : parts) {
+      if (!needsNoCopy(part, met)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void addRecord(Object record, ClassLayout classLayout) {
