@@ -2,6 +2,7 @@ package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.SharedModel;
 
 /** Who answers at an address. There is one for each address of a {@link ClosedSystem}. */
 public final class AddressOwner {
@@ -31,6 +32,8 @@ public final class AddressOwner {
 
   /** Whether its factory has been vetted. */
   boolean vetted;
+
+  private volatile SharedModel<?> freshModel;
 
   AddressOwner(
       Ref<?> address,
@@ -75,6 +78,14 @@ public final class AddressOwner {
 
   public boolean isShared() {
     return root != null && !binding.shared().isEmpty();
+  }
+
+  /** The shared model as it begins, which takes no steps. Only this is asked what it erases. */
+  SharedModel<?> freshModel() {
+    if (freshModel == null) {
+      freshModel = (SharedModel<?>) binding.factory().apply(binding.shared().getFirst());
+    }
+    return freshModel;
   }
 
   /** Whether a crash of a node affects this machine. */

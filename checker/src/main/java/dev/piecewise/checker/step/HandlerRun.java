@@ -31,6 +31,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
   private final Choices choices;
   private final boolean audited;
   private final Class<?> machineClass;
+  private final SharedModel<?> freshModel;
   private final HandlerEffects handlerEffects = new HandlerEffects();
   private final UserCallback userCallback = new UserCallback(this::handler, this::piece);
   private Ref<?> self;
@@ -52,6 +53,10 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
     this.choices = choices;
     this.audited = audited;
     machineClass = machineState.machine == null ? Machine.class : machineState.machine.getClass();
+    freshModel =
+        home.isShared() && machineState.machine instanceof SharedModel<?>
+            ? home.freshModel()
+            : null;
     self = home.address();
   }
 
@@ -135,8 +140,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
     handlerEffects.received = inFlightMessage.message();
     if (home.isShared()) {
       self = inFlightMessage.to();
-      if (machineState.machine instanceof SharedModel<?> model
-          && model.abstractionOf(inFlightMessage.message()).isEmpty()) {
+      if (freshModel != null && freshModel.abstractionOf(inFlightMessage.message()).isEmpty()) {
         return;
       }
     }

@@ -210,6 +210,39 @@ class ModelTrapsTest extends Trap {
   }
 
   @Test
+  void whatAModelErasesDoesNotChangeWithItsState() {
+    Piece payer =
+        real(
+            "payer", B.at(0), Map.of(START, says(A.at(0), "pay"), "paid", says(A.at(0), "refund")));
+    Piece till = Piece.model("till").share(Refunder::new, List.of(A.at(0)));
+
+    assertHolds(check(payer).within(till));
+  }
+
+  /** It erases refunds until it is paid. */
+  private static final class Refunder implements SharedModel<String> {
+    private boolean paid;
+
+    @Override
+    public void receive(String word, Context context) {
+      Require.that(!word.equals("refund"), "it gets no input that its refinement drops");
+      paid = true;
+      context.send(B.at(0), "paid");
+    }
+
+    @Override
+    public void offer(Actions actions) {}
+
+    @Override
+    public void crashed(int node, Crash crash) {}
+
+    @Override
+    public Optional<Object> abstractionOf(Object message) {
+      return Optional.of(message).filter(word -> paid || !word.equals("refund"));
+    }
+  }
+
+  @Test
   void aPromiseAboutHiddenMessagesCannotBeCheckedOnAModel() {
     Piece open =
         real("front", A.at(0), Map.of(START, says(C.at(0), "secret")))
