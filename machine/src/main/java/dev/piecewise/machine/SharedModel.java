@@ -15,7 +15,11 @@ public interface SharedModel<M> extends Machine<M>, Spontaneous {
    * The refinement mapping: what this model says of a message. A real message and the model's are
    * compared by this. In every check, the model is given its inputs as they were sent. Erase only
    * what no model can predict, such as a random name, and hold the real values to their promises
-   * with a monitor on the real piece.
+   * with a monitor on the real piece. The answer must depend on the message alone: a check asks a
+   * model that has taken no step.
+   *
+   * <p>In conformance, a {@code SearchingValidator} does as a check does. A {@code GuidedValidator}
+   * asks the model that it steps, and gives it its inputs as this method returns them.
    *
    * @return empty for a message of which the model says nothing, such as one that the real piece
    *     sends to itself on a public interface. The model is never given such an input.

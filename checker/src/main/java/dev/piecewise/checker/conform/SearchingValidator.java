@@ -29,6 +29,10 @@ public final class SearchingValidator implements TraceValidator {
   private final String name;
   private final Boundary boundary;
   private final CrashRule crashRule;
+
+  /** Takes no steps, and says what is erased, as in a check. */
+  private final SharedModel<?> freshModel;
+
   private List<Candidate> candidates;
   private long explained;
 
@@ -37,6 +41,7 @@ public final class SearchingValidator implements TraceValidator {
     this.name = name;
     this.boundary = boundary;
     crashRule = new CrashRule(boundary);
+    freshModel = model;
     candidates = List.of(new Candidate((SharedModel<Object>) model, new ExpectedSends()));
   }
 
@@ -62,11 +67,9 @@ public final class SearchingValidator implements TraceValidator {
     Optional<RecordedStep> abstracted =
         recordedStep.message() == null
             ? Optional.of(recordedStep)
-            : candidates
-                .getFirst()
-                .model()
+            : freshModel
                 .abstractionOf(recordedStep.message())
-                .map(recordedStep::withMessage);
+                .map(it -> recordedStep.isSend() ? recordedStep.withMessage(it) : recordedStep);
     if (abstracted.isEmpty()) {
       return;
     }
@@ -142,7 +145,7 @@ public final class SearchingValidator implements TraceValidator {
     }
   }
 
-  private static List<Outcome> spontaneous(ObjectSnapshot state, RecordedStep recordedStep) {
+  private List<Outcome> spontaneous(ObjectSnapshot state, RecordedStep recordedStep) {
     var all = new ArrayList<Outcome>();
     int steps = EnabledActions.whole(((Candidate) state.thaw()).model()).steps.size();
     for (int step = 0; step < steps; step++) {
@@ -157,7 +160,7 @@ public final class SearchingValidator implements TraceValidator {
   }
 
   /** Runs a step on a fresh copy for each way in which it can choose. */
-  private static List<Outcome> outcomes(
+  private List<Outcome> outcomes(
       ObjectSnapshot state,
       RecordedStep recordedStep,
       BiConsumer<SharedModel<Object>, ModelStepContext> step) {
@@ -174,7 +177,7 @@ public final class SearchingValidator implements TraceValidator {
               options -> choose(options.size(), given, made, untried));
       var copy = (Candidate) state.thaw();
       step.accept(copy.model(), context);
-      all.add(new Outcome(copy, context.sentAsSeenBy(copy.model())));
+      all.add(new Outcome(copy, context.sentAsSeenBy(freshModel)));
     }
     return all;
   }

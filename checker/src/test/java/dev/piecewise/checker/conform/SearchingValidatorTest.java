@@ -18,7 +18,7 @@ class SearchingValidatorTest {
   private static final Interface<Integer> DESK = Interface.of("desk", Integer.class);
   private static final Interface<Receipt> GUEST = Interface.of("guest", Receipt.class);
 
-  static final class Model implements SharedModel<Integer> {
+  static class Model implements SharedModel<Integer> {
     @Override
     public void receive(Integer order, Context context) {
       context.send(GUEST.at(1), new Receipt(order, 1));
@@ -38,8 +38,11 @@ class SearchingValidatorTest {
   }
 
   private static long explained(Receipt receipt) {
-    var validator =
-        new SearchingValidator("desk", new Boundary(DESK, List.of(DESK, GUEST)), new Model());
+    return explained(new Model(), receipt);
+  }
+
+  private static long explained(Model model, Receipt receipt) {
+    var validator = new SearchingValidator("desk", new Boundary(DESK, List.of(DESK, GUEST)), model);
     validator.follow(new RecordedStep(1, DESK.at(0), RecordedStep.Kind.TOOK, DESK.at(0), 7, 8));
     validator.follow(
         new RecordedStep(2, DESK.at(0), RecordedStep.Kind.SENT, GUEST.at(1), receipt, 16));
@@ -50,6 +53,20 @@ class SearchingValidatorTest {
   void itComparesAllButWhatTheModelErases() {
     assertThat(explained(new Receipt(7, 4711))).isEqualTo(2);
     assertThatThrownBy(() -> explained(new Receipt(8, 4711)))
+        .isInstanceOf(ConformanceViolation.class);
+  }
+
+  static final class ErasingOrders extends Model {
+    @Override
+    public Optional<Object> abstractionOf(Object message) {
+      return message instanceof Integer ? Optional.of(0) : super.abstractionOf(message);
+    }
+  }
+
+  @Test
+  void theModelGetsItsInputsAsTheyWereSent() {
+    assertThat(explained(new ErasingOrders(), new Receipt(7, 4711))).isEqualTo(2);
+    assertThatThrownBy(() -> explained(new ErasingOrders(), new Receipt(0, 4711)))
         .isInstanceOf(ConformanceViolation.class);
   }
 }
