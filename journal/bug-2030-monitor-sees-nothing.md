@@ -15,7 +15,7 @@ Under `atAnySize` its name alone was enough.
 That holds at any size too. A plan now also prints, for each model with an abstraction, the assumption that no neighbour depends on what it erases from its outputs. That limit was only in the manual.
 
 **What else was considered.** Comparing the sets of hidden interfaces along each chain of discharges. That needs an exception for a model's own private interfaces, and misses the events that a driver adds.
-Only a bound interface can be hidden, and those of real pieces are compared already. So drivers are all that is left.
+Only a bound interface can be hidden, and those of real pieces are compared already. So drivers are all that is left. (An independent test showed that this is wrong under `atAnySize`: a monitor on a model still counts where the model's real pieces hide what it watches. That is open.)
 
 **Cost.** Such plans are refused, even where the monitor ignores the events in question. Attach it to the real piece instead.
 

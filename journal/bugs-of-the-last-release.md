@@ -46,19 +46,19 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2023 | `drain-waits-for-a-slow-spare` | Shows |  | Open, with this test |
 | B2024 | `backup-of-large-values-runs-out-of-memory` | Shows | Shows | Open, with this test |
 | B2025 | `probes-shut-out-by-keep-alive` | Shows | Shows | Open, with this test |
-| B2028 | `record-constructor-hides-a-bug` | Shows | Shows | Open, with this test |
-| B2029 | `stand-in-gets-raw-inputs` | Shows | Shows | Open, with this test |
-| B2030 | `plan-does-not-add-up hidden` | Shows | Shows | Open, with this test |
-| B2031 | `plan-does-not-add-up created` | Shows | Shows | Open, with this test |
+| B2028 | `record-constructor-hides-a-bug` | Shows | Shows | [Fixed since](bug-2028-record-constructor.md) |
+| B2029 | `stand-in-gets-raw-inputs` | Shows | Shows | [Fixed since](bug-2029-model-gets-two-kinds-of-input.md) |
+| B2030 | `plan-does-not-add-up hidden` | Shows | Shows | [Fixed since](bug-2030-monitor-sees-nothing.md), but for plans with `atAnySize` |
+| B2031 | `plan-does-not-add-up created` | Shows | Shows | [Fixed since](bug-2031-pieces-known-by-a-sample.md) |
 | B2032 | `conform-cannot-cut-a-step` | Shows | Shows | Open, with this test |
 | B2033 | `excerpt-does-not-replay late` | Shows | Shows | Open, with this test |
 | B2034 | `excerpt-does-not-replay enum-map comparator` | Shows | Shows | Open, with this test |
 | B2035 | `created-machine-shifts-the-blame` | Shows | Shows | Open, with this test |
-| B2036 | `library-request-is-not-guarded` | Shows | Shows | Open, with this test |
-| B2037 | `machine-restarts-only-in-the-checker` | Shows | Shows | Open, with this test |
-| B2038 | `constant-object-is-copied` | Shows | Shows | Open, with this test |
-| B2039 | `handler-swallows-the-refusal` | Shows | Shows | Open, with this test |
-| B2040 | `pass-outlives-an-edited-jar` | Shows | Shows | Open, with this test |
+| B2036 | `library-request-is-not-guarded` | Shows | Shows | [Fixed since](bug-2036-test-of-a-request.md) |
+| B2037 | `machine-restarts-only-in-the-checker` | Shows | Shows | [Fixed since](bug-2037-stop-and-create.md) |
+| B2038 | `constant-object-is-copied` | Shows | Shows | [Fixed since](bug-2038-constant-is-copied.md) |
+| B2039 | `handler-swallows-the-refusal` | Shows | Shows | [Fixed since](bug-2039-caught-objection.md) |
+| B2040 | `pass-outlives-an-edited-jar` | Shows | Shows | [Fixed since](bug-2040-jar-that-a-manifest-names.md) |
 | B2041 | `sibling-cannot-create-by-name` | Shows | Shows | Open, with this test |
 | B2042 | `conform-takes-a-stop-for-a-crash` | Shows | Shows | [Fixed since](bug-2042-stop-taken-for-a-crash.md) |
 | B2044 | `copy-at-the-same-addresses` | Not run | Shows | Open, with this test |
@@ -67,8 +67,8 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2046 | `copy-chases-the-feed repair sets` | Passes |  | Open, with the test of another case |
 | B2046 | `copy-chases-the-feed return sets` | Shows |  | Open, with the test of another case |
 | B2049 | `slow-link-copy-never-ends move` | Shows |  | Open, with this test |
-| B2050 | `captured-monitor-passes` | Shows | Shows | Open, with this test |
-| B2051 | `nodes-0-and-64-are-one` | Shows | Shows | Open, with this test |
+| B2050 | `captured-monitor-passes` | Shows | Shows | [Fixed since](bug-2050-captured-monitor.md) |
+| B2051 | `nodes-0-and-64-are-one` | Shows | Shows | [Fixed since](bug-2051-nodes-0-and-64-are-one.md) |
 | B2052 | `shelf-forgets-a-change ceiling` | Shows | Shows | [Fixed since](bug-2052-ceiling-loses-a-change.md) |
 | B2053 | `shelf-forgets-a-change shared` | Shows | Shows | [Fixed since](bug-2053-spilled-value-loses-its-sharing.md) |
 | B2055 | `clock-step-stops-the-flush one` | Shows |  | Open, with this test |
