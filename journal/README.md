@@ -237,6 +237,10 @@ One file for each key decision: the problem, the options with their numbers, and
 | Entry | Conclusion | Superseded by |
 |---|---|---|
 | [An independent test of credit and proved starts](independent-test-of-credit-and-proved-starts.md) | One wrong answer, in a `MULTI` that reads a history. The changed tests, and which are weaker | |
+| [Independent tests since 0.2.0](independent-tests-before-0.3.md) | Each of seven found bugs. It lists the open ones that have no page, and the leads that nobody has tried | |
+| [The bugs of 0.2.0](bugs-of-the-last-release.md) | What each of their scripts does on this code | |
+| [Tests under stalls](tests-under-stalls.md) | Stalls found wide races, and reading found narrow ones. Tests of time keep their one try | |
+| [Tests read for races](tests-read-for-races.md) | The races in the other new and changed tests on real processes | |
 | [One queue of tests](test-queue.md) | It cut the suite from 66 minutes to about 15 | [the suite's time](suite-time.md), in part |
 | [The suite's time](suite-time.md) | It went to starting nodes. Short tests do without C2 and a touched heap | |
 | [Real processes](cluster-tests.md) | Each test leaves the store no help from a healthy replica, and caught a planted bug | |
@@ -665,3 +669,60 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B720 | [The shard's model refused attempts for a seal that it never told](bug-720-a-seal-that-nobody-told.md) | Fixed in the model |
 | B781, B782 | [A `MULTI` counted lines that were not durable; `XTRIM` went on in a stream that began again](history.md) | Fixed before any release |
 | B890 to B893 | [A hold's money vanished after a void, or into an overdue target](independent-test-of-holds-and-copies.md) | Fixed before any release |
+| B2010 | [A starting node answers `TXN.STATUS` with `-INDOUBT`](bug-2010-status-in-doubt.md) | Fixed |
+| B2012 | [A Java client of a cold copy paid in the original](bug-2012-client-of-a-copy-pays-in-the-original.md) | Fixed in part |
+| B2013 | [`NODES` kept the addresses of the founding](bug-2013-nodes-lists-old-addresses.md) | Fixed |
+| B2015 | [After a restore with a longer retention time, a payment that had committed was `Expired`](bug-2015-a-longer-retention-time.md) | Fixed in the Java client |
+| B2018 | [A node that was cut off made the Java client forget the new nodes](bug-2018-stale-node-hides-the-others.md) | Fixed in part |
+| B2021 | [A feed without a cursor began with a gap](bug-2021-a-feed-that-begins-with-a-gap.md) | Fixed in part |
+| B2026 | [A bit that flipped during a restore was served](bug-2026-restore-keeps-a-flipped-bit.md) | Fixed |
+| B2027 | [A bit that flipped during a backup got a valid SHA-256](bug-2027-backup-seals-a-flipped-bit.md) | Fixed |
+| B2028 | [A record's constructor runs again after every step](bug-2028-record-constructor.md) | Fixed |
+| B2029 | [A model got abstracted inputs where it was refined, and raw ones where it stood in](bug-2029-model-gets-two-kinds-of-input.md) | Fixed |
+| B2030 | [A plan was accepted though its monitor never saw what it watches](bug-2030-monitor-sees-nothing.md) | Fixed in part |
+| B2031 | [A plan took two pieces for the same, though they built their created machines differently](bug-2031-pieces-known-by-a-sample.md) | Fixed |
+| B2036 | [A library that throws or hangs in the test of `Host.offer` crashes or hangs the checker](bug-2036-test-of-a-request.md) | Fixed |
+| B2037 | [`stop()` and `create` of a machine's own name restart it only in the checker](bug-2037-stop-and-create.md) | Fixed |
+| B2038 | [A constant of a plain class is copied, so `equals` stops finding it](bug-2038-constant-is-copied.md) | Fixed in part |
+| B2039 | [A handler's `catch` swallows the checker's own objection](bug-2039-caught-objection.md) | Fixed |
+| B2040 | [A pass outlives an edit to a jar that a manifest names](bug-2040-jar-that-a-manifest-names.md) | Fixed |
+| B2042 | [Conformance takes a machine's stop for a crash](bug-2042-stop-taken-for-a-crash.md) | Fixed |
+| B2043 | [A restore took in a damaged table file, which later cost all replicas of its shard](bug-2043-restore-adopts-a-damaged-table.md) | Fixed |
+| B2044 | [A copy and its original took each other's feed cursors](bug-2044-cursor-of-a-copy.md) | Fixed in part |
+| B2045 | [Two keys with one cursor made a range's `SCAN` loop](bug-2045-two-keys-with-one-cursor.md) | Fixed |
+| B2050 | [A check passes if its invariant reads a monitor that the factory has captured](bug-2050-captured-monitor.md) | Fixed |
+| B2051 | [An exhaustive search never loses both the first and the 65th node](bug-2051-nodes-0-and-64-are-one.md) | Fixed |
+| B2052 | [Conformance passes a wrong run, since `ceiling` loses a change](bug-2052-ceiling-loses-a-change.md) | Fixed |
+| B2053 | [Conformance passes a wrong run, since a spilled value loses its sharing](bug-2053-spilled-value-loses-its-sharing.md) | Fixed |
+| B2054 | [A torn end of RocksDB's manifest was taken for damage](bug-2054-torn-manifest.md) | Fixed |
+| B2062, B2063, B2071, B2072 and B2073 | [Mistakes in the documents](bug-2062-mistakes-in-the-documents.md) | The documents are corrected |
+| B2064 | [`status` calls a zone dispensable that is not](bug-2064-dispensable-zone.md) | Fixed |
+| B2065 | [A secret of one newline was accepted](bug-2065-guessable-secret.md) | Fixed |
+| B2066 | [`status` gave a false cure for a node with another secret](bug-2066-status-and-another-secret.md) | Fixed |
+| B2076 | [After a kept copy, a resend pays twice](bug-2076-a-kept-copy-has-no-history.md) | Fixed |
+| B2077 | [`guard add` took a refused connection for a stopped node](bug-2077-refused-is-not-stopped.md) | Fixed |
+| B2078 | [`recover` of a split's child leaves transfers half applied, and does not say so](bug-2078-an-adopted-copy-drops-its-votes.md) | Fixed |
+| B2090 | [A write-only user could try credits again](bug-2090-decline-tells-of-a-credit.md) | Fixed |
+| B2091 | [RENAME in MULTI was judged by the state before the transaction](bug-2091-rename-in-multi.md) | Fixed |
+| B2092 | [A valid MULTI was refused at every try](bug-2092-valid-multi-is-refused.md) | Fixed in part |
+| B2093 | [A hold is captured after its time](bug-2093-late-capture.md) | Fixed |
+| B2094 | [A pipelined XLEN passed the void before it](bug-2094-xlen-passes-a-void.md) | Fixed |
+| B2095 | [A pipelined TTL saw a later TXN](bug-2095-ttl-sees-a-later-txn.md) | Fixed |
+| B2096 | [XTRIM was not atomic](bug-2096-xtrim-is-not-atomic.md) | Fixed |
+| B2097 | [A FLUSHALL outlived `guard add`](bug-2097-flush-outlives-a-guard.md) | Fixed |
+| B2098 | [A leader whose clock is behind lets a late capture through](bug-2098-a-slow-leader-does-not-ask.md) | Fixed |
+| B2099 | [A hold's money vanishes within one `TXN`](bug-2099-a-hold-is-replaced-after-its-time.md) | Fixed |
+| B2100 | [RENAME onto a hold deleted its money](bug-2100-rename-onto-a-hold.md) | Fixed |
+| B2106 | [The `backup` of 0.2.0 drops holds, expiry and guards](bug-2106-an-old-backup-verb.md) | Fixed |
+| B2120 | [A repair ingested a damaged table file](bug-2120-repair-ingests-a-damaged-file.md) | Fixed |
+| B2121 | [A flipped bit changed an id in the list that `recover` stores](bug-2121-stored-list-is-unchecked.md) | Fixed |
+| B2122 | [A damaged run marker hid that a disk was old](bug-2122-damaged-run-marker.md) | Fixed |
+| B2123 | [The sorter kept a large row in memory for each bin](bug-2123-sorter-keeps-large-rows.md) | Fixed |
+| B2136 | [The limit of 16,384 operations counted ops that the client had not sent](bug-2136-limit-counts-hidden-ops.md) | Fixed |
+| B2170 | [A timer whose earliest time is after its latest passes the checker](bug-2170-timer-with-no-range.md) | Fixed |
+| B2171 | [An attempt keeps its keys after a reconciliation](bug-2171-an-orphan-after-reconciliation.md) | Open |
+| B2180 | [A backup and the feed lack a line after a trim](bug-2180-a-trim-after-a-backup.md) | Open |
+| B2190 | [Conformance gives a model abstracted inputs](bug-2190-conformance-erases-inputs.md) | Fixed in part |
+| B2191 | [An immutable constant that points back to itself is refused](bug-2191-constant-with-a-cycle.md) | Fixed in part |
+| B2192 | [An `abstractionOf` that reads the model's state gives it two meanings](bug-2192-abstraction-reads-the-state.md) | Fixed |
+| B2193 | [A plan takes pieces with constants that look alike for the same](bug-2193-plan-confuses-constants.md) | Fixed in part |

@@ -5,12 +5,33 @@
 
 ## Failures under stalls
 
-Single threads were late by 50 to 800 ms.
+Each setting ran once over the tests, which is fewer rounds than would show a rare race.
+
+In the first, single threads were late by 50 to 800 ms. On 4043b8c1, 472 tests passed and 5 failed.
 
 | Test | What happened | Verdict |
 |---|---|---|
 | `DefaultSettingsTest.aLongRedissonBatchRunsOnce` | The batch was refused from `counter531` on | The stalls break its assumption. It is about time: a batch must end in the 2.25 s after which a node refuses the rest, lest Redisson resend it. Dozens of stalls fell in that time. Without them it took 0.39 s, in one run. It keeps its one try |
 | `StockClientsTest.jedisWatchLoopsLoseNoUpdate`, both protocols | An `EXEC` on the two contended keys got `-REFUSED` | A race in the test, which is about lost updates. A transfer now begins again after a withdrawal. A prompt refusal or a doubt still fails it. With threads late by 1.55 to 1.8 s, it passed through 26 withdrawals |
+| `SlowNodeTest`, two tests | They failed | The stalls break their assumption that only one node is slow |
+
+In the second, whole processes were paused and disks stalled.
+
+| Test | What happened | Verdict |
+|---|---|---|
+| `HostileClientsTest.promisesOfLargeValues…` | It counted the evictions of the test before it | A race in the test. It waits until its own client is the only one |
+| `RestartedOriginalsTest` | Its script did not expect an error in the JSON of `status` | A race in the script, which is fixed |
+| `SameAsRedisTest` twice, `DefaultSettingsTest`, the loader and the bystander of `HostileClientsTest`, and two of `StockClientsTest` | A request with [one try](#what-keeps-one-try) was withdrawn, or left in doubt | A stall of 1.5 s or more breaks their assumption |
+| `RecoverTest.shardsThatKeptTheirQuorum…`, `WitnessTest.oneThatHangs…` | A process that the test takes for well was paused, and did not answer in time | The same |
+
+## Failures of the whole suite
+
+A clean clone of 49078053 on 25 cores passed 3,826 tests and failed 2, in 30 minutes.
+
+| Test | Cause | Now |
+|---|---|---|
+| The replay of `one-clock-forgets-an-id.trace` | A fix had changed the tag of a poll, so the stored trace no longer matched | Renewed by `replay --update` |
+| `SurvivorInMidCopyTest.aTransferIsWholeOrAbsent` | It stopped a node once that had applied the rows. A stop saves nothing, so a slow first save left the table empty. Delaying the first saves reproduced it | It waits until the node's log has forgotten the rows, which only a saved table allows |
 
 ## Races that reading found
 
