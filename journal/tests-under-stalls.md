@@ -13,7 +13,8 @@ In the first, single threads were late by 50 to 800 ms. On 4043b8c1, 472 tests p
 |---|---|---|
 | `DefaultSettingsTest.aLongRedissonBatchRunsOnce` | The batch was refused from `counter531` on | The stalls break its assumption. It is about time: a batch must end in the 2.25 s after which a node refuses the rest, lest Redisson resend it. Dozens of stalls fell in that time. Without them it took 0.39 s, in one run. It keeps its one try |
 | `StockClientsTest.jedisWatchLoopsLoseNoUpdate`, both protocols | An `EXEC` on the two contended keys got `-REFUSED` | A race in the test, which is about lost updates. A transfer now begins again after a withdrawal. A prompt refusal or a doubt still fails it. With threads late by 1.55 to 1.8 s, it passed through 26 withdrawals |
-| `SlowNodeTest`, two tests | They failed | The stalls break their assumption that only one node is slow |
+| `SlowNodeTest`, two tests | [They waited in vain](tests-read-for-races.md) for a slow node to be named | The stalls break their assumption that only one node is slow |
+| `StockClientsTest.jedisWatchLoopsLoseNoUpdate`, once, in a second run after its change | A transfer got `-REFUSED` after 0.749 s, which is too soon for a withdrawal | **Not explained** (B2205). The test stays strict. The time is near the stalls' 800 ms, and also near the 750 ms between `callMillis` and `backlogMillis`. Reading found no path for either. The next step is to print the nodes' marks at that failure |
 
 In the second, whole processes were paused and disks stalled.
 
@@ -23,6 +24,9 @@ In the second, whole processes were paused and disks stalled.
 | `RestartedOriginalsTest` | Its script did not expect an error in the JSON of `status` | A race in the script, which is fixed |
 | `SameAsRedisTest` twice, `DefaultSettingsTest`, the loader and the bystander of `HostileClientsTest`, and two of `StockClientsTest` | A request with [one try](#what-keeps-one-try) was withdrawn, or left in doubt | A stall of 1.5 s or more breaks their assumption |
 | `RecoverTest.shardsThatKeptTheirQuorum…`, `WitnessTest.oneThatHangs…` | A process that the test takes for well was paused, and did not answer in time | The same |
+| `WitnessTest.aZoneWithItsWitnessStopsNothing` | A write was refused | The same: it holds that no request fails while the other zones are well |
+| `PlacementTest.newNodesGetTheirShare…` | All replicas were placed, but the leads were 1 and 3 on two nodes at the limit | The pauses kept deposing leaders, with one shard in term 14 |
+| `HostileClientsTest`, two tests after one whose bystander had been refused | 786 clients of the failed test were still open | Its clean-up now closes them after a failure too |
 
 ## Failures of the whole suite
 
@@ -47,7 +51,9 @@ A clean clone of 49078053 on 25 cores passed 3,826 tests and failed 2, in 30 min
 | `AbsurdPeerTest`, `DamageTest`, `DuplicateIdTest`, `HostileClientsTest` | A command was sent once, most often just after a fault, or its reply was ignored | `insist` |
 | `BlockedKeysTest`, `CopiedClusterTest`, `FoundingTest`, `MonitoringToolsTest` | A status or a metric at one instant | They wait for it |
 
-Only the first was made to fail. Reading also showed that `StreamsTest` compared no trim with Redis, since each `XTRIM` had a bound that both refuse.
+One race is left, and has not been seen to happen. `SurvivorInMidCopyTest` waits for four throttled bursts of a copy, and a copy below 32 MiB/s is never throttled. Ending that wait after the bursts' 500 ms as well would close it.
+
+Only the first in the table was made to fail. Reading also showed that `StreamsTest` compared no trim with Redis, since each `XTRIM` had a bound that both refuse.
 
 ## What keeps one try
 

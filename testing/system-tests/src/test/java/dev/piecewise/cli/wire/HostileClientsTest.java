@@ -68,9 +68,12 @@ class HostileClientsTest {
   @AfterEach
   void nobodyElseWasHarmed() throws Exception {
     over = true;
-    assertThat(bystander.get()).isPositive();
-    for (RawClient client : mob) {
-      client.close();
+    try {
+      assertThat(bystander.get()).isPositive();
+    } finally {
+      for (RawClient client : mob) {
+        client.close();
+      }
     }
     // Else the node could evict them in the next test.
     Await.until("the node has closed them", () -> info("connected_clients"), it -> it == 1);
