@@ -24,7 +24,7 @@ In the second, whole processes were paused and disks stalled.
 | `RestartedOriginalsTest` | Its script did not expect an error in the JSON of `status` | A race in the script, which is fixed |
 | `SameAsRedisTest` twice, `DefaultSettingsTest`, the loader and the bystander of `HostileClientsTest`, and two of `StockClientsTest` | A request with [one try](#what-keeps-one-try) was withdrawn, or left in doubt | A stall of 1.5 s or more breaks their assumption |
 | `RecoverTest.shardsThatKeptTheirQuorum…`, `WitnessTest.oneThatHangs…` | A process that the test takes for well was paused, and did not answer in time | The same |
-| `WitnessTest.aZoneWithItsWitnessStopsNothing` | A write was refused | The same: it holds that no request fails while the other zones are well |
+| `WitnessTest.aZoneWithItsWitnessStopsNothing` | A write was refused | The same: with one node of three dead, a pause of another takes the majority away |
 | `PlacementTest.newNodesGetTheirShare…` | All replicas were placed, but the leads were 1 and 3 on two nodes at the limit | The pauses kept deposing leaders, with one shard in term 14 |
 | `HostileClientsTest`, two tests after one whose bystander had been refused | 786 clients of the failed test were still open | Its clean-up now closes them after a failure too |
 
