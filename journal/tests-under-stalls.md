@@ -16,7 +16,9 @@ In the first, single threads were late by 50 to 800 ms. On 4043b8c1, 472 tests p
 | `SlowNodeTest`, two tests | [They waited in vain](tests-read-for-races.md) for a slow node to be named | The stalls break their assumption that only one node is slow |
 | `StockClientsTest.jedisWatchLoopsLoseNoUpdate`, once, in a second run after its change | A transfer got `-REFUSED` after 0.749 s, which is too soon for a withdrawal | **Not explained** (B2205). The test stays strict. The time is near the stalls' 800 ms, and also near the 750 ms between `callMillis` and `backlogMillis`. Reading found no path for either. The next step is to print the nodes' marks at that failure |
 
-In the second, whole processes were paused and disks stalled.
+The tests that were changed afterwards ran again: 142 passed, and that one failed. With threads late by up to 2.5 s, two tests of `HostileClientsTest` lost their one try.
+
+In the second, whole processes were paused and disks stalled, for up to 2.5 s.
 
 | Test | What happened | Verdict |
 |---|---|---|
@@ -24,6 +26,7 @@ In the second, whole processes were paused and disks stalled.
 | `RestartedOriginalsTest` | Its script did not expect an error in the JSON of `status` | A race in the script, which is fixed |
 | `SameAsRedisTest` twice, `DefaultSettingsTest`, the loader and the bystander of `HostileClientsTest`, and two of `StockClientsTest` | A request with [one try](#what-keeps-one-try) was withdrawn, or left in doubt | A stall of 1.5 s or more breaks their assumption |
 | `RecoverTest.shardsThatKeptTheirQuorum…`, `WitnessTest.oneThatHangs…` | A process that the test takes for well was paused, and did not answer in time | The same |
+| `StockClientsTest.jedisWatchLoopsLoseNoUpdate`, both protocols, after its change | One got `-INDOUBT`, and one `-REFUSED` after 19 ms | The same. A node that was paused for over 2 s refuses its next input at once, [as documented](../docs/wire.md), which fits the second |
 | `WitnessTest.aZoneWithItsWitnessStopsNothing` | A write was refused | The same: with one node of three dead, a pause of another takes the majority away |
 | `PlacementTest.newNodesGetTheirShare…` | All replicas were placed, but the leads were 1 and 3 on two nodes at the limit | The pauses kept deposing leaders, with one shard in term 14 |
 | `HostileClientsTest`, two tests after one whose bystander had been refused | 786 clients of the failed test were still open | Its clean-up now closes them after a failure too |
