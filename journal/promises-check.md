@@ -727,3 +727,7 @@ An independent test judged 8ad401e9 in 45 runs with 3.7 million requests: the 31
 | P127, P161 | The rolling upgrade | Only on nodes that still ran 0.1.0 |
 
 **Limits.** Each aimed fault was judged once. Four clusters shared four cores, so 507 late replies were excused as stalls. Users, TLS, real libraries, the archive, and most promises of the checker and of monitoring were not judged.
+
+## On 7abcf311
+
+`run --acts main --minutes 1.5` on a quiet machine: 58 promises held, and none broke. Its verdict is inconclusive, since so short a run did not exercise P7. A run of the default length was stopped by a time limit of 8 minutes before its verdict. The other acts ran only [before the fixes](independent-tests-before-0.3.md).

@@ -40,6 +40,8 @@ A clean clone of 49078053 on 25 cores passed 3,826 tests and failed 2, in 30 min
 | The replay of `one-clock-forgets-an-id.trace` | A fix had changed the tag of a poll, so the stored trace no longer matched | Renewed by `replay --update` |
 | `SurvivorInMidCopyTest.aTransferIsWholeOrAbsent` | It stopped a node once that had applied the rows. A stop saves nothing, so a slow first save left the table empty. Delaying the first saves reproduced it | It waits until the node's log has forgotten the rows, which only a saved table allows |
 
+A clean clone of 7abcf311 on 32 cores then passed all 3,847, in 22 minutes. In both runs, the script of B2046 passed though that bug is open, so its case is too mild for a quiet machine or depends on timing.
+
 ## Races that reading found
 
 | Test | The race | Now |
