@@ -81,6 +81,23 @@ A second reader calls the first two a little weaker, since a `status` that flapp
 
 [The other tests](tests-under-stalls.md) were then read for the same mistakes, and run under stalls.
 
+## A fourth test that failed CI
+
+`ShardReconciliationTest.keysThatARolledBackShard…` waited in vain for its two votes to be orphaned. **The store was right, and the test's set-up raced.** The race is as old as the test.
+
+It waited for one more collection of votes on shard 0, and took that to mean that the two attempts' votes were gone. But stamps are whole seconds, and a collection takes those that the shard had seen when its period began.
+The writes that warm the coordinators up usually have the attempts' stamp, so one collection took all. If a second ticked between them, the two votes went only with the next collection, 5 s later.
+That raced with the restart of three nodes and their election, which took 5.8 and 6.1 s in two runs here. If shard 1 asks first, shard 0 still has its votes, and the attempts are decided in the usual way. So this race is lost on a *fast* machine, and no stall can show it.
+
+| Change, for the trial only | The old test | The new one |
+|---|---|---|
+| None | Passed twice | Passed |
+| A period of 7 s in place of 5 | Passed three times. Our first guess had left the stamps out | Passed |
+| That, and a second's sleep after the first write | **Failed, with CI's line and message** | Passed |
+
+The test now reads the latest stamp from shard 1's table, and waits until shard 0's table says that it has forgotten that one. No assertion or limit changed.
+CI's message had been cut off within its table of nodes, so another cause cannot be ruled out. The runner's last lines now leave out the nodes that are up, and keep four times as much.
+
 ## Why `DurabilityTest` is so costly
 
 One case took 98 s on three cores. Of its nodes' CPU time, 104 s went to the two compilers and 73 s to the loops. The three lives of the cluster took 17, 23 and 50 s.

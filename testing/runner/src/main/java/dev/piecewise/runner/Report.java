@@ -25,6 +25,10 @@ final class Report {
   private static final int SLOWEST = 10;
   private static final Pattern TEST_LINE = Pattern.compile("\\w+Test\\.java:\\d+");
 
+  /** These rows of a status come first and say least. */
+  private static final Pattern NODE_THAT_IS_UP =
+      Pattern.compile("(?m)^(node +state| *\\d+ +up) .*");
+
   private final PrintWriter out;
   private final Path folder;
   private final boolean skipsFail;
@@ -127,7 +131,8 @@ final class Report {
   private void sayBriefly(Outcome outcome) {
     say(outcome.verdict() + " " + outcome.name());
     if (outcome.verdict() == Verdict.FAILED) {
-      String message = outcome.detail().split("\n\\s+at ", 2)[0].replaceAll("\\s+", " ");
+      String whole = outcome.detail().split("\n\\s+at ", 2)[0];
+      String message = NODE_THAT_IS_UP.matcher(whole).replaceAll("").replaceAll("\\s+", " ");
       String places =
           TEST_LINE
               .matcher(outcome.detail())
@@ -135,7 +140,7 @@ final class Report {
               .limit(3)
               .map(MatchResult::group)
               .collect(joining(" "));
-      say("  %s %.300s".formatted(places, message.replaceFirst("^[a-z0-9.]+", "")));
+      say("  %s %.1200s".formatted(places, message.replaceFirst("^[a-z0-9.]+", "")));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.recovery.AttemptEvidence;
 import dev.piecewise.store.recovery.RecoveryState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,8 +49,16 @@ class ShardReconciliationTest {
         // Shard 0 now surely depends on a write that the backup lacks.
         insist(client, "MSET", "a", "1", "b", "1");
       }
-      long collections = votesForgotten(cluster);
-      cluster.await("shard 0 forgets the votes", _ -> votesForgotten(cluster) > collections);
+      // The next collection may take only older votes, and a vote that is kept decides its attempt.
+      long latest =
+          evidenceOf(cluster, 1).stream()
+              .flatMap(page -> page.signs().stream())
+              .mapToLong(sign -> sign.attempt().stamp())
+              .max()
+              .orElseThrow();
+      cluster.await(
+          "shard 0 forgets the votes",
+          _ -> evidenceOf(cluster, 0).stream().anyMatch(page -> page.forgottenBelow() > latest));
       restore(cluster, UPPER_NODES);
       forceUpperShard(cluster);
       cluster.await("both votes are orphaned", status -> status.orphaned() == 2);
@@ -201,6 +210,20 @@ class ShardReconciliationTest {
       }
     }
     return logs;
+  }
+
+  /** What the table of the shard's leader shows of the attempts across shards. */
+  private static List<AttemptEvidence> evidenceOf(TestCluster cluster, int shard) {
+    var pages = new ArrayList<AttemptEvidence>();
+    try (var operator = cluster.connectAsOperator(cluster.awaitLeader(shard))) {
+      for (String next = AttemptEvidence.FROM_VOTES; next != null; next = pages.getLast().next()) {
+        Reply page = operator.call("PIECEWISE", "RECOVER", "ROWS", "" + shard, "0", next);
+        pages.add(Json.read(((Reply.Bulk) page).text(), AttemptEvidence.class));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return pages;
   }
 
   private static void splitApart(TestCluster cluster) throws Exception {
