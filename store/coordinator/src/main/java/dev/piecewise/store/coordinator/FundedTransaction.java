@@ -11,7 +11,8 @@ import java.util.Optional;
 /**
  * A transaction whose first condition is a debit's floor. If that key is {@linkplain ShortKeys
  * short}, it first {@linkplain Shard.AwaitFunds waits for the money}, and holds nothing meanwhile.
- * A decline of that debit depends on no other key, so that read stands for an attempt.
+ * If the debit is the first operation, its decline depends on no other key, so that read stands for
+ * an attempt.
  */
 final class FundedTransaction implements CommandHandler {
   /** After so many waits its attempts queue for their locks, where age gives them their turn. */
@@ -102,6 +103,11 @@ final class FundedTransaction implements CommandHandler {
     }
     if (reply instanceof Shard.Voted(var read, int slot, Vote.Declined(_, var why), var position)) {
       shortKeys.add(debit.key());
+      if (debitIndex > 0) {
+        // A SET or DEL before it is false of a stream, and only an attempt can tell.
+        waitsLeft = 0;
+        return Optional.empty();
+      }
       return transaction.learn(
           new Shard.Voted(read, slot, new Vote.Declined(debitIndex, why), position));
     }

@@ -22,15 +22,30 @@ class FundedTransactionTest {
   private final Rig rig = new Rig(ShardMap.even(List.of(List.of(0, 1, 2), List.of(3, 4, 5))));
 
   @Test
-  void aDebitAfterWritesThatCannotFailIsDeclinedByAReadUnderItsOwnIndex() {
+  void aFirstDebitIsDeclinedByARead() {
+    run(DEBIT, new Op.Add(OTHER, 5));
+    vote(Vote.Refused.LACKS_FUNDS);
+    answerTheWait(new Vote.Declined(0, OpFailure.CONDITION));
+    vote(new Vote.Yes(List.of()));
+    assertThat(rig.answers).containsExactly(new CommandResult.Declined(0, OpFailure.CONDITION));
+  }
+
+  /** B2181. The other key holds a stream. */
+  @Test
+  void aDebitAfterWritesAwaitsFundsButIsDeclinedOnlyByAnAttempt() {
     run(new Op.Set(OTHER, OTHER), new Op.Delete(OTHER), DEBIT);
     assertThat(rig.sent(Shard.Prepare.class))
         .extracting(Shard.Prepare::mayAwaitFunds)
         .containsExactly(false, true);
     vote(Vote.Refused.LACKS_FUNDS);
     answerTheWait(new Vote.Declined(0, OpFailure.CONDITION));
+
+    List<Shard.Prepare> attempt = rig.sent(Shard.Prepare.class).stream().skip(2).toList();
+    assertThat(attempt).hasSize(2).noneMatch(Shard.Prepare::mayAwaitFunds);
+    vote(attempt.getLast(), new Vote.Declined(0, OpFailure.CONDITION));
+    vote(attempt.getFirst(), new Vote.Declined(0, OpFailure.WRONG_TYPE));
     vote(new Vote.Yes(List.of()));
-    assertThat(rig.answers).containsExactly(new CommandResult.Declined(2, OpFailure.CONDITION));
+    assertThat(rig.answers).containsExactly(new CommandResult.Declined(0, OpFailure.CONDITION));
   }
 
   @Test
@@ -57,8 +72,11 @@ class FundedTransactionTest {
   }
 
   private void vote(Vote vote) {
-    Shard.Prepare last = rig.sent(Shard.Prepare.class).getLast();
-    rig.tell(new Shard.Voted(last.attempt(), last.part().slot(), vote, Rig.POSITION));
+    vote(rig.sent(Shard.Prepare.class).getLast(), vote);
+  }
+
+  private void vote(Shard.Prepare part, Vote vote) {
+    rig.tell(new Shard.Voted(part.attempt(), part.part().slot(), vote, Rig.POSITION));
   }
 
   private void answerTheWait(Vote vote) {
