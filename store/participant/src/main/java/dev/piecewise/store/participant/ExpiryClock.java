@@ -4,13 +4,30 @@ import dev.piecewise.machine.Context;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /**
  * Tells whether a key's time has passed, by the {@link ClockQuorum}. Single clocks only say when to
  * ask, and a request waits for the answer.
  */
 final class ExpiryClock {
-  private record Question(PendingRequest request, List<Long> times) {}
+  /** Whether some times have passed. Once it is closed, {@link #hasPassed} has the answer. */
+  static final class Question {
+    /** Null for a scan. */
+    private final PendingRequest request;
+
+    private final List<Long> times;
+    private boolean isClosed;
+
+    private Question(PendingRequest request, List<Long> times) {
+      this.request = request;
+      this.times = times;
+    }
+
+    boolean isClosed() {
+      return isClosed;
+    }
+  }
 
   /** Wall clocks and elapsed time are each read in whole milliseconds. */
   private static final long ROUNDING_MILLIS = 2;
@@ -37,11 +54,6 @@ final class ExpiryClock {
   /** A majority has shown this time, and no majority has since shown an earlier one. */
   private long reachedMillis = Long.MIN_VALUE;
 
-  /** When that was heard, in elapsed time, and for how long it had been asked for. */
-  private long heardAtMillis;
-
-  private long roundTripMillis;
-
   ExpiryClock(ClockQuorum clocks) {
     this.clocks = clocks;
   }
@@ -50,24 +62,20 @@ final class ExpiryClock {
     return atMillis < reachedMillis;
   }
 
-  /**
-   * The majority's time as it must be by now, which is its own clock's if that can be right. It is
-   * only for what can be taken back.
-   */
-  long estimate(Context context) {
-    if (reachedMillis == Long.MIN_VALUE) {
-      return Long.MIN_VALUE;
-    }
-    long least = reachedMillis + context.elapsedMillis() - heardAtMillis;
-    long own = context.clockMillis();
-    return own >= least && own <= least + roundTripMillis + ROUNDING_MILLIS ? own : least;
+  /** The earlier times have passed. */
+  long reachedMillis() {
+    return reachedMillis;
+  }
+
+  boolean mayHavePassed(long atMillis, Context context) {
+    return atMillis < latestMillis(context);
   }
 
   /** Its own clock may be behind, but some clock of any majority is not. */
-  boolean mayHavePassed(long atMillis, Context context) {
+  long latestMillis(Context context) {
     return mostOffsetMillis.isEmpty()
-        || atMillis < context.clockMillis()
-        || atMillis < context.elapsedMillis() + mostOffsetMillis.getAsLong();
+        ? Long.MAX_VALUE
+        : Math.max(context.clockMillis(), context.elapsedMillis() + mostOffsetMillis.getAsLong());
   }
 
   boolean hasQuestions() {
@@ -77,7 +85,17 @@ final class ExpiryClock {
   /** The request comes back from {@link #takeAnswered} or {@link #takeUnanswered}. */
   void ask(PendingRequest request, List<Long> times, Context context) {
     request.hasAskedClocks = true;
-    unpolled.add(new Question(request, times));
+    ask(new Question(request, times), context);
+  }
+
+  Question ask(List<Long> times, Context context) {
+    var question = new Question(null, times);
+    ask(question, context);
+    return question;
+  }
+
+  private void ask(Question question, Context context) {
+    unpolled.add(question);
     if (polled.isEmpty()) {
       poll(context);
     }
@@ -107,8 +125,6 @@ final class ExpiryClock {
     if (clocks.hasMajority()
         && (clocks.reachedMillis() > reachedMillis || !clocks.mayHavePassed(reachedMillis - 1))) {
       reachedMillis = clocks.reachedMillis();
-      heardAtMillis = context.elapsedMillis();
-      roundTripMillis = heardAtMillis - roundBeganMillis;
     }
   }
 
@@ -118,8 +134,7 @@ final class ExpiryClock {
       if (polled.isEmpty() && !unpolled.isEmpty()) {
         poll(context);
       }
-      polled.removeIf(
-          it -> it.times().stream().allMatch(this::isSettled) && answered.add(it.request()));
+      close(it -> it.times.stream().allMatch(this::isSettled), answered);
     } while (polled.isEmpty() && !unpolled.isEmpty());
     return answered;
   }
@@ -134,9 +149,19 @@ final class ExpiryClock {
     if (mayYetBeAnswered || !clocks.hasMajorityOfRound()) {
       return List.of();
     }
-    List<PendingRequest> requests = polled.stream().map(Question::request).toList();
-    polled.clear();
+    var requests = new ArrayList<PendingRequest>();
+    close(_ -> true, requests);
     return requests;
+  }
+
+  private void close(Predicate<Question> which, List<PendingRequest> requests) {
+    for (Question question : polled) {
+      question.isClosed = which.test(question);
+      if (question.isClosed && question.request != null) {
+        requests.add(question.request);
+      }
+    }
+    polled.removeIf(Question::isClosed);
   }
 
   private boolean isSettled(long atMillis) {

@@ -139,6 +139,17 @@ final class KeyExpirer {
     return Verdict.WAIT;
   }
 
+  /** For a scan that begins now. */
+  ScanCutoff newCutoff() {
+    return new ScanCutoff(clock);
+  }
+
+  void settle(ScanCutoff cutoff, Context context) {
+    context.mark("asked the clocks about a scan");
+    cutoff.ask(context);
+    released.addAll(clock.takeAnswered(context));
+  }
+
   boolean hasWork() {
     return !tasks.isEmpty() || !released.isEmpty();
   }

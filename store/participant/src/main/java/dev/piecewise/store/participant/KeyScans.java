@@ -4,7 +4,6 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.KeyRanges;
 import dev.piecewise.store.contracts.shard.ScanCursors;
@@ -33,7 +32,7 @@ final class KeyScans {
   private final SlotOwnership slotOwnership;
   private final Keyspace keyspace;
   private final PreparedTransactions preparedTransactions;
-  private final ExpiryClock expiryClock;
+  private final KeyExpirer keyExpirer;
   private final int pageRows;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
 
@@ -43,15 +42,17 @@ final class KeyScans {
   /** Null unless that page is of a range. */
   private RangeReader range;
 
-  private record Page(Shard.Scan scan, int rows) {}
+  private record Page(Shard.Scan scan, int rows, ScanCutoff cutoff) {}
 
   private static final class Waiting {
     final Shard.Request request;
+    final ScanCutoff cutoff;
     final Deque<AttemptId> awaited;
 
-    Waiting(Shard.Request request, Deque<AttemptId> awaited) {
+    Waiting(Shard.Request request, ScanCutoff cutoff, List<AttemptId> awaited) {
       this.request = request;
-      this.awaited = awaited;
+      this.cutoff = cutoff;
+      this.awaited = new ArrayDeque<>(awaited);
     }
   }
 
@@ -61,14 +62,14 @@ final class KeyScans {
       SlotOwnership slotOwnership,
       Keyspace keyspace,
       PreparedTransactions preparedTransactions,
-      ExpiryClock expiryClock,
+      KeyExpirer keyExpirer,
       int pageRows) {
     this.leadership = leadership;
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
     this.keyspace = keyspace;
     this.preparedTransactions = preparedTransactions;
-    this.expiryClock = expiryClock;
+    this.keyExpirer = keyExpirer;
     this.pageRows = pageRows;
   }
 
@@ -85,7 +86,8 @@ final class KeyScans {
     if (!lacksIndex
         && waiting.stream().noneMatch(earlier -> earlier.request.equals(request))
         && makeRoom()) {
-      waiting.add(new Waiting(request, new ArrayDeque<>(preparedTransactions.awaitedBy(request))));
+      waiting.add(
+          new Waiting(request, keyExpirer.newCutoff(), preparedTransactions.awaitedBy(request)));
     }
   }
 
@@ -113,7 +115,7 @@ final class KeyScans {
       Shard.Request request = survey.request;
       if (request instanceof Shard.Scan scan) {
         if (isStillOwned(scan)) {
-          ask(new Page(scan, Math.clamp(scan.limit(), 1, pageRows)), context);
+          ask(new Page(scan, Math.clamp(scan.limit(), 1, pageRows), survey.cutoff), context);
         }
       } else if (request instanceof Shard.Count(AttemptId attemptId, int slot, var client)
           && isStillOwned(slot, client)) {
@@ -140,7 +142,7 @@ final class KeyScans {
     if (next == scan.cursor()) {
       // More keys share one cursor than fit a page, and a page cannot end among them.
       if (2 * page.rows() <= MOST_KEYS_OF_A_CURSOR) {
-        ask(new Page(scan, 2 * page.rows()), context);
+        ask(new Page(scan, 2 * page.rows(), page.cutoff()), context);
       } else {
         context.mark("refused a crowded cursor");
       }
@@ -148,17 +150,17 @@ final class KeyScans {
     }
     var keys = new ArrayList<Bytes>();
     for (Disk.Row row : rows) {
-      if (isShown(row, context) && RowKeys.cursorIn(row.key()) < next) {
+      if (RowKeys.cursorIn(row.key()) < next && isShown(row, page, context)) {
         keys.add(keyIn(row));
       }
     }
-    writePipeline.sendOnceConfirmed(scan.client(), new Shard.Keys(scan.attempt(), keys, next));
+    answer(page, new Shard.Keys(scan.attempt(), keys, next), context);
   }
 
   private void readRange(List<Disk.Row> rows, Context context) {
     Shard.Scan scan = scanning.scan();
     if (isStillOwned(scan)) {
-      range.found(rows, row -> isShown(row, context));
+      range.found(rows, row -> isShown(row, scanning, context));
       Optional<Shard.Keys> page = range.page();
       if (page.isEmpty()) {
         context.send(context.self(Table.REPLICA), range.nextQuery(leadership));
@@ -168,20 +170,32 @@ final class KeyScans {
           page.get().next() == KeyRanges.START
               ? "read a range to its end"
               : "ended a page within a range");
-      writePipeline.sendOnceConfirmed(scan.client(), page.get());
+      answer(scanning, page.get(), context);
     }
     range = null;
     scanning = null;
   }
 
-  /** It cannot wait for an overdue key to end, since it takes no locks. */
-  private boolean isShown(Disk.Row row, Context context) {
-    VersionedValue cell = ((ShardRow.Data) row.value()).cell();
-    return cell.isPresent()
-        && (cell.expiry().isEmpty() || cell.endMillis() >= expiryClock.estimate(context));
+  private static boolean isShown(Disk.Row row, Page page, Context context) {
+    return page.cutoff().shows(((ShardRow.Data) row.value()).cell(), context);
+  }
+
+  private void answer(Page page, Shard.Keys keys, Context context) {
+    if (page.cutoff().hasDoubts()) {
+      keyExpirer.settle(page.cutoff(), context);
+      waiting.addFirst(new Waiting(page.scan(), page.cutoff(), List.of()));
+    } else {
+      writePipeline.sendOnceConfirmed(page.scan().client(), keys);
+    }
   }
 
   private boolean isReady(Waiting survey) {
+    if (survey.cutoff.hasDoubts()) {
+      if (!survey.cutoff.takeAnswer()) {
+        return false;
+      }
+      survey.awaited.addAll(preparedTransactions.awaitedBy(survey.request));
+    }
     while (!survey.awaited.isEmpty()
         && !preparedTransactions.undecided().contains(survey.awaited.peek())) {
       survey.awaited.removeFirst();

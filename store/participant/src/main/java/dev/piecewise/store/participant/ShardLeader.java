@@ -134,7 +134,6 @@ final class ShardLeader {
         new EntryReader(leadership, writePipeline, slotOwnership, shardAdmission, pageRows);
     clocks =
         new ClockQuorum(leadership, slotOwnership, participantSettings.limits().waitersPerKey());
-    var expiryClock = new ExpiryClock(clocks);
     keyExpirer =
         new KeyExpirer(
             leadership,
@@ -143,7 +142,7 @@ final class ShardLeader {
             rowCache,
             keyspace,
             shardAdmission,
-            expiryClock,
+            new ExpiryClock(clocks),
             pageRows);
     prepareHandler =
         new PrepareHandler(
@@ -170,7 +169,7 @@ final class ShardLeader {
             slotOwnership,
             keyspace,
             preparedTransactions,
-            expiryClock,
+            keyExpirer,
             pageRows);
     keyIndex = new KeyIndex(leadership, writePipeline, slotOwnership, keyspace, pageRows);
     backupHandler =

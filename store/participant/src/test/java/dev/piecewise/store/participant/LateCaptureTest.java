@@ -63,8 +63,43 @@ class LateCaptureTest {
   @Test
   void aScanListsAKeyJustUntilItsTime() {
     assertThat(dues())
-        .allMatch(due -> isListed(due, due - 70))
-        .noneMatch(due -> isListed(due, due + 1));
+        .allMatch(due -> scan(0, due, due - 80).isListed())
+        .noneMatch(due -> scan(0, due, due + 1).isListed());
+  }
+
+  /** Between its sending and its answer there is a moment at which the scan is right. */
+  @ParameterizedTest
+  @ValueSource(ints = {3_600_000, 60, -60, -1_500})
+  void alsoIfTheLeadersClockIsWrong(long leaderBehindMillis) {
+    for (long due : dues().toArray()) {
+      assertThat(scan(leaderBehindMillis, due, due + 1).isListed()).isFalse();
+      for (long ahead : new long[] {50, 100, 150}) {
+        Scanned scan = scan(leaderBehindMillis, due, due - ahead);
+        assertThat(scan).matches(it -> it.isListed() || it.answeredMillis() > due);
+      }
+    }
+  }
+
+  /** B2260. The hold is put off in time, while the scan waits for a slow table. */
+  @Test
+  void aScanListsAKeyThatNeverEnds() {
+    var store = storeWithLinksOf(2);
+    store.transact(store.cut(Optional.empty(), holdUntil(1_000)), _ -> {});
+    store.simulation.runFor(Duration.ofMillis(900));
+    store.tables.get(1).pauseMicros = 320_000;
+    store.tables.getFirst().pauseMicros = 150_000;
+    store.transact(List.of(Subtransaction.of(new Op.Add(BALANCE, 1))), _ -> {});
+    store.simulation.runFor(Duration.ofMillis(5));
+
+    store.beginScan(0, 10);
+    store.simulation.runFor(Duration.ofMillis(5));
+    var votes = new ArrayList<Vote>();
+    List<Op> ops = List.of(new Op.ExpireAt(HOLD, 60_000), new Op.Add(Bytes.of("a"), 3));
+    store.transact(store.cut(Optional.empty(), ops), votes::addAll);
+    store.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(votes).hasExactlyElementsOfTypes(Vote.Yes.class, Vote.Yes.class);
+    assertThat(((Shard.Keys) store.otherReplies.getLast()).keys()).contains(HOLD);
   }
 
   @ParameterizedTest
@@ -112,13 +147,20 @@ class LateCaptureTest {
     return LongStream.range(2_000, 2_300);
   }
 
-  private static boolean isListed(long dueMillis, long sentMillis) {
+  private record Scanned(boolean isListed, long answeredMillis) {}
+
+  private static Scanned scan(long leaderBehindMillis, long dueMillis, long sentMillis) {
     var store = storeWithLinksOf(40);
-    store.transact(store.cut(Optional.empty(), holdUntil(dueMillis)), _ -> {});
+    store.simulation.followersAheadMillis = leaderBehindMillis;
+    store.transact(store.cut(Optional.empty(), holdUntil(dueMillis + leaderBehindMillis)), _ -> {});
     store.simulation.runFor(Duration.ofMillis(sentMillis));
+    store.otherReplies.clear();
     store.beginScan(0, 10);
-    store.simulation.runFor(Duration.ofSeconds(1));
-    return ((Shard.Keys) store.otherReplies.getLast()).keys().contains(HOLD);
+    long now = sentMillis;
+    for (; store.otherReplies.isEmpty() && now < sentMillis + 1_000; now++) {
+      store.simulation.runFor(Duration.ofMillis(1));
+    }
+    return new Scanned(((Shard.Keys) store.otherReplies.getLast()).keys().contains(HOLD), now);
   }
 
   /** It also demands that the hold gives back just what was not captured. */
