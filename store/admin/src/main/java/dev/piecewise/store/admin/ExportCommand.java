@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
       "Prints a backup's keys as JSON lines, with \"key\" and \"value\", in no useful order.",
       "A key with an expiry also has \"expires\", in Unix milliseconds, and a hold \"returns_to\".",
       "A stream has a line for each entry, with \"stream\", \"id\", \"txn\", \"text\" and"
-          + " \"balance\".",
+          + " \"balance\", and with \"live_balance\" if the cluster's differs.",
       "What is not UTF-8 is in Base64, beside \"key_encoding\" or \"value_encoding\"."
     })
 public final class ExportCommand implements Callable<Integer> {
@@ -51,7 +51,7 @@ public final class ExportCommand implements Callable<Integer> {
         keys.readOthers(
             part,
             (key, content) -> {
-              if (content instanceof Backup.Entry(StreamEntry entry) && glob.matches(key)) {
+              if (content instanceof Backup.Entry entry && glob.matches(key)) {
                 print(key, entry, out);
               } else if (content instanceof Backup.Value value && glob.matches(key)) {
                 print(key, value, out);
@@ -89,15 +89,20 @@ public final class ExportCommand implements Callable<Integer> {
     }
   }
 
-  private static void print(Bytes stream, StreamEntry entry, JsonGenerator out) {
+  /** The id is that in the backup's own cluster, since the feed goes on from there. */
+  static void print(Bytes stream, Backup.Entry row, JsonGenerator out) {
+    StreamEntry entry = row.entry();
     try {
       out.writeStartObject();
       printField("stream", stream, out);
-      out.writeStringField("id", entry.id().toString());
+      out.writeStringField("id", row.live().id().toString());
       printField("txn", entry.txn(), out);
       printField("text", entry.text(), out);
       if (entry.balance().isPresent()) {
         out.writeStringField("balance", entry.balance().get().toString());
+      }
+      if (!row.live().balance().equals(entry.balance())) {
+        out.writeStringField("live_balance", row.live().balance().orElseThrow().toString());
       }
       out.writeEndObject();
       out.writeRaw('\n');

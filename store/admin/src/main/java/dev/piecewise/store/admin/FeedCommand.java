@@ -7,6 +7,7 @@ import dev.piecewise.store.backup.feed.CursorExpired;
 import dev.piecewise.store.backup.feed.FeedCursor;
 import dev.piecewise.store.backup.feed.FeedProtocol;
 import dev.piecewise.store.backup.feed.FeedStart;
+import dev.piecewise.store.backup.feed.ForeignCursor;
 import dev.piecewise.store.backup.feed.LeaderClocks;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.node.ClusterConfig;
@@ -104,6 +105,12 @@ public final class FeedCommand implements Callable<Integer> {
                + " disk that is nearly full, or much traffic after a backup if the feed was never"
                + " read. Begin again from a new backup.")
               .formatted(expired.getMessage(), config.retention().toSeconds()));
+    } catch (ForeignCursor foreign) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          foreign.getMessage()
+              + ": from a copy of its folders, from their original, or from writes that its disks"
+              + " have lost. Begin again from a new backup.");
     } catch (UncheckedIOException failure) {
       throw new Exit(
           Exit.FAILED, "cannot write the feed: " + DurableFiles.explain(failure.getCause()) + ".");

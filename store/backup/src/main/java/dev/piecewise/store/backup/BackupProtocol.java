@@ -114,13 +114,12 @@ public final class BackupProtocol {
 
   /** Where the feed goes on from the finished backup. */
   public FeedCursor cursor() {
-    SortedMap<Integer, Long> byShard = cut.sequences();
-    return new FeedCursor(
-        sources.entrySet().stream()
-            .map(
-                it ->
-                    new FeedCursor.Place(it.getKey(), byShard.get(it.getValue().origin.shard()), 0))
-            .toList());
+    var places = new ArrayList<FeedCursor.Place>();
+    sources.forEach(
+        (slot, it) ->
+            places.add(new FeedCursor.Place(slot, cut.lastBatchOf(it.origin.shard()), 0)));
+    return FeedCursor.of(
+        places, sources.values().stream().mapToInt(it -> cut.lastAuthorOf(it.origin.shard())));
   }
 
   /**
@@ -144,15 +143,16 @@ public final class BackupProtocol {
         source.lastBatch = sequence;
         call(call.slot(), changesAfter(sequence), false);
       }
-      case Backup.Changes(long after, var batches, boolean atEnd) -> {
-        if (source.lastBatch != UNKNOWN && source.lastBatch != after) {
+      case Backup.Changes changes -> {
+        if (source.lastBatch != UNKNOWN && source.lastBatch != changes.after()) {
           throw ended(shard);
         }
-        source.lastBatch = batches.isEmpty() ? after : batches.getLast().sequence();
+        source.lastBatch =
+            changes.batches().isEmpty() ? changes.after() : changes.batches().getLast().sequence();
         source.feedTicks = ((Backup.ReadChanges) call.query()).feedTicks();
         source.lastRead = call.number();
-        cut.add(after, batches, reply.position(), sink);
-        call(call.slot(), changesAfter(source.lastBatch), atEnd);
+        cut.add(changes, reply.position(), sink);
+        call(call.slot(), changesAfter(source.lastBatch), changes.atEnd());
       }
       case Backup.FeedChanges _ -> throw new UnexpectedInput("an answer fits its query");
       case Backup.Page page -> takePage(call, reply, page, sink);

@@ -1,5 +1,6 @@
 package dev.piecewise.store.backup;
 
+import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.backup.ChangeBatch;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.shard.AttemptId;
@@ -39,10 +40,12 @@ final class ConsistentCut {
     final Deque<ChangeBatch> held = new ArrayDeque<>();
     long readThrough;
     long lastTaken;
+    int lastAuthor;
 
-    ShardLog(LogDependency origin, long start) {
+    ShardLog(LogDependency origin, Backup.Changes first) {
       this.origin = origin;
-      lastTaken = start;
+      lastTaken = first.after();
+      lastAuthor = first.afterAuthor();
     }
   }
 
@@ -62,11 +65,11 @@ final class ConsistentCut {
   }
 
   /** Takes a shard's next batches, which are all that it has up to a place in its log. */
-  void add(long after, Iterable<ChangeBatch> batches, LogDependency through, BackupSink sink) {
+  void add(Backup.Changes changes, LogDependency through, BackupSink sink) {
     ShardLog log =
-        logs.computeIfAbsent(through.shard(), _ -> new ShardLog(through.origin(), after));
+        logs.computeIfAbsent(through.shard(), _ -> new ShardLog(through.origin(), changes));
     log.readThrough = Math.max(log.readThrough, through.position());
-    for (ChangeBatch batch : batches) {
+    for (ChangeBatch batch : changes.batches()) {
       switch (stage) {
         case GROWING -> take(log, batch, sink);
         case LIMITED -> {
@@ -119,11 +122,13 @@ final class ConsistentCut {
     return true;
   }
 
-  /** The last batch of each shard that is wholly in the cut. */
-  SortedMap<Integer, Long> sequences() {
-    var sequences = new TreeMap<Integer, Long>();
-    logs.forEach((shard, log) -> sequences.put(shard, log.lastTaken));
-    return sequences;
+  /** The last batch of a shard that is wholly in the cut. */
+  long lastBatchOf(int shard) {
+    return logs.get(shard).lastTaken;
+  }
+
+  int lastAuthorOf(int shard) {
+    return logs.get(shard).lastAuthor;
   }
 
   private long neededOf(ShardLog log) {
@@ -131,6 +136,7 @@ final class ConsistentCut {
   }
 
   private void take(ShardLog log, ChangeBatch batch, BackupSink sink) {
+    log.lastAuthor = batch.author();
     log.lastTaken = batch.sequence();
     batch.dependencies().forEach(this::require);
     for (ChangeBatch.Commit commit : batch.commits()) {

@@ -3,7 +3,6 @@ package dev.piecewise.store.backup;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.ops.EntryId;
-import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.ops.StreamEntry;
 import dev.piecewise.store.contracts.ops.StreamHead;
@@ -21,7 +20,8 @@ import java.util.function.BiConsumer;
  *
  * <p>A part from beyond the cut may have been applied after commits that the backup lacks. So every
  * logged entry is numbered anew, down from its head, and such a part's entries get the balances
- * that the merged writes leave. Those parts are few, and only they are held in memory.
+ * that the merged writes leave. Those parts are few, and only they are held in memory. Each entry
+ * also keeps the stamp that its shard gave it, by which the feed's trims go.
  */
 final class EntryMerger {
   /** A stream whose entries from {@code below} on have been dealt with. */
@@ -30,7 +30,7 @@ final class EntryMerger {
   /** {@code id} is the one that the shard gave. */
   private record LateName(Bytes stream, EntryId id) {}
 
-  private record LateEntry(LateName name, Op.AddEntry op, EntryId id) {}
+  private record LateEntry(RowChange change, EntryId id) {}
 
   private final Iterator<Backup.EntryRow> paged;
   private final BiConsumer<Bytes, Backup.Content> output;
@@ -71,9 +71,9 @@ final class EntryMerger {
     var id = new EntryId(stamp.id().millis(), stream.below() - 1);
     streams.put(change.name(), new Open(stream.head(), id.number()));
     if (change.role() == RowChange.Role.LATE_ENTRY) {
-      lateEntries.add(new LateEntry(lateNameOf(change), change.addition(), id));
+      lateEntries.add(new LateEntry(change, id));
     } else {
-      putOut(change.addition(), id, stamp.balance());
+      putOut(change, id, stamp.balance());
     }
   }
 
@@ -84,7 +84,8 @@ final class EntryMerger {
 
   void finish() {
     putOutPaged();
-    lateEntries.forEach(it -> putOut(it.op(), it.id(), Optional.of(lateBalances.get(it.name()))));
+    lateEntries.forEach(
+        it -> putOut(it.change(), it.id(), Optional.of(lateBalances.get(lateNameOf(it.change())))));
   }
 
   private void putOutPaged() {
@@ -102,9 +103,9 @@ final class EntryMerger {
     streams.clear();
   }
 
-  private void putOut(Op.AddEntry op, EntryId id, Optional<Long> balance) {
-    output.accept(
-        op.key(), new Backup.Entry(StreamEntry.of(op, new StreamEntry.Stamp(id, balance))));
+  private void putOut(RowChange change, EntryId id, Optional<Long> balance) {
+    StreamEntry entry = StreamEntry.of(change.addition(), new StreamEntry.Stamp(id, balance));
+    output.accept(change.name(), new Backup.Entry(entry, change.stamp().orElseThrow()));
   }
 
   private static LateName lateNameOf(RowChange change) {

@@ -29,6 +29,7 @@ import java.util.function.BiConsumer;
  *           or with an expiry: string key, int32 -4, string value, int64 time,
  *           bool present, [string target, bool present, [string stream, string id, string text]]
  * entry:    string key, int32 -2, int64 time, int64 number, string id, string text, bool present, [int64 balance]
+ *           or if its cluster has it otherwise: the same with -5, and then that int64 number, [int64 balance]
  * id row:   string id, string fingerprint, int64 deadline, int32 outcome
  *           and if that is -3, which stands for a commit: int32 count, count * (bool present, [string])
  * string:   int32 length, bytes          (all big-endian)
@@ -39,6 +40,7 @@ final class RowFormat {
   private static final int STREAM = -1;
   private static final int ENTRY = -2;
   private static final int EXPIRING = -4;
+  private static final int OVERTAKEN_ENTRY = -5;
 
   private RowFormat() {}
 
@@ -57,7 +59,7 @@ final class RowFormat {
         out.writeLong(head.next());
         out.writeLong(head.lastMillis());
       }
-      case Backup.Entry(StreamEntry entry) -> writeEntry(out, entry);
+      case Backup.Entry(StreamEntry entry, var live) -> writeEntry(out, entry, live);
       case Backup.Outcome(RecordedOutcome outcome) -> {
         writeString(out, outcome.fingerprint());
         out.writeLong(outcome.untilMillis());
@@ -86,13 +88,13 @@ final class RowFormat {
     return switch (length) {
       case STREAM ->
           new Backup.Head(new StreamHead(0, in.readLong(), in.readLong(), in.readLong()));
-      case ENTRY ->
-          new Backup.Entry(
-              new StreamEntry(
-                  new EntryId(in.readLong(), in.readLong()),
-                  readString(in),
-                  readString(in),
-                  in.readBoolean() ? Optional.of(in.readLong()) : Optional.empty()));
+      case ENTRY -> new Backup.Entry(readEntry(in));
+      case OVERTAKEN_ENTRY -> {
+        StreamEntry entry = readEntry(in);
+        var id = new EntryId(entry.id().millis(), in.readLong());
+        var live = new StreamEntry.Stamp(id, readBalance(in, entry.balance().isPresent()));
+        yield new Backup.Entry(entry, live);
+      }
       case EXPIRING -> new Backup.Value(readString(in), Optional.of(readExpiry(in)));
       default -> new Backup.Value(readBytes(in, length));
     };
@@ -128,16 +130,38 @@ final class RowFormat {
             : Optional.empty());
   }
 
-  private static void writeEntry(DataOutput out, StreamEntry entry) throws IOException {
-    out.writeInt(ENTRY);
+  private static void writeEntry(DataOutput out, StreamEntry entry, StreamEntry.Stamp live)
+      throws IOException {
+    boolean isOvertaken = !live.equals(entry.stamp());
+    out.writeInt(isOvertaken ? OVERTAKEN_ENTRY : ENTRY);
     out.writeLong(entry.id().millis());
     out.writeLong(entry.number());
     writeString(out, entry.txn());
     writeString(out, entry.text());
     out.writeBoolean(entry.balance().isPresent());
-    if (entry.balance().isPresent()) {
-      out.writeLong(entry.balance().get());
+    writeBalance(out, entry.balance());
+    if (isOvertaken) {
+      out.writeLong(live.id().number());
+      writeBalance(out, live.balance());
     }
+  }
+
+  private static StreamEntry readEntry(DataInput in) throws IOException {
+    return new StreamEntry(
+        new EntryId(in.readLong(), in.readLong()),
+        readString(in),
+        readString(in),
+        readBalance(in, in.readBoolean()));
+  }
+
+  private static void writeBalance(DataOutput out, Optional<Long> balance) throws IOException {
+    if (balance.isPresent()) {
+      out.writeLong(balance.get());
+    }
+  }
+
+  private static Optional<Long> readBalance(DataInput in, boolean isPresent) throws IOException {
+    return isPresent ? Optional.of(in.readLong()) : Optional.empty();
   }
 
   private static void writeReceipt(DataOutput out, List<OpResult> receipt) throws IOException {

@@ -25,7 +25,9 @@ class BackupProtocolTest implements BackupSink {
           0,
           0,
           0,
-          false);
+          false,
+          0,
+          0);
 
   private final BackupProtocol protocol = new BackupProtocol(List.of(), 10, 0, 100, 1_000);
 
@@ -63,7 +65,7 @@ class BackupProtocolTest implements BackupSink {
           case Backup.Subscribe _ -> new Backup.Subscribed(0);
           case Backup.ReadChanges read ->
               new Backup.Changes(
-                  read.after(), read.after() == 0 ? List.of(DEPENDENT) : List.of(), true);
+                  read.after(), 0, read.after() == 0 ? List.of(DEPENDENT) : List.of(), true);
           case Backup.ReadPage _ -> new Backup.Page(ScanCursors.END, 1, List.of(), 0, List.of());
           case Backup.AwaitDecisions _ -> new Backup.Decided(1);
           default -> throw new AssertionError(call);

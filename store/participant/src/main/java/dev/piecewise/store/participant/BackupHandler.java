@@ -229,7 +229,9 @@ final class BackupHandler {
     } else {
       position = position.at(position.term(), batches.getLast().position());
     }
-    var changes = new Backup.Changes(readAfter, batches, atEnd);
+    int author =
+        batches.isEmpty() ? changeLog.committedAuthor() : batches.getFirst().previousAuthor();
+    var changes = new Backup.Changes(readAfter, author, batches, atEnd);
     answer(
         reading,
         position,

@@ -49,7 +49,7 @@ public final class BulkLoadRows {
       ofCell(key, value.cell(), rows);
       return;
     }
-    if (content instanceof Backup.Entry(StreamEntry entry)) {
+    if (content instanceof Backup.Entry(StreamEntry entry, _)) {
       rows.accept(EntryRows.of(key, 0).at(entry.number()), new ShardRow.Entry(entry));
       return;
     }

@@ -35,6 +35,7 @@ final class ChangeLog {
   /** The batch of the next write. */
   private static final class OpenBatch {
     final long previous;
+    final int previousAuthor;
     final List<ChangeBatch.Commit> commits = new ArrayList<>();
 
     /** How many commits have their time, or -1 if the batch itself has none. */
@@ -44,8 +45,9 @@ final class ChangeLog {
     boolean inherited;
     boolean beginsSegment;
 
-    OpenBatch(long previous) {
+    OpenBatch(long previous, int previousAuthor) {
       this.previous = previous;
+      this.previousAuthor = previousAuthor;
     }
   }
 
@@ -64,7 +66,11 @@ final class ChangeLog {
   /** The next batch has no lower a sequence. */
   private long leastSequence;
 
+  /** This leader's name as an {@linkplain ChangeBatch#author author}, once the log is on. */
+  private int ownName;
+
   private long sequence;
+  private int author;
   private long trimmed;
   private long loggedBytes;
 
@@ -93,6 +99,7 @@ final class ChangeLog {
 
   void recover(ShardRow.ChangeLogHead head) {
     sequence = head.sequence();
+    author = head.author();
     trimmed = head.trimmed();
     loggedBytes = head.loggedBytes();
     head.subscriptions().forEach(it -> subscriptions.put(it.subscriber(), it));
@@ -247,6 +254,14 @@ final class ChangeLog {
         : open != null ? open.previous : sequence;
   }
 
+  /** The author of {@link #committedSequence}. */
+  int committedAuthor() {
+    forgetCommitted();
+    return !latest.isEmpty()
+        ? latest.getFirst().previousAuthor()
+        : open != null ? open.previousAuthor : author;
+  }
+
   void tick(Context context) {
     timerSet = false;
     if (!isOn()) {
@@ -289,7 +304,14 @@ final class ChangeLog {
     if (!isOn()) {
       sequence = unusedSequence(context);
       trimmed = sequence;
+      takeName(context);
+      author = ownName;
     }
+  }
+
+  /** A recovery can take the log back within one process. */
+  private void takeName(Context context) {
+    ownName = Long.hashCode(context.incarnation() + writePipeline.recoveryPoint().originIndex());
   }
 
   /** By the clock. If the log is ahead of that, a random leap takes its place. */
@@ -308,6 +330,7 @@ final class ChangeLog {
   private void resume(Context context) {
     LogDependency origin = recoveredOrigin;
     recoveredOrigin = null;
+    takeName(context);
     if (origin.shard() != writePipeline.recoveryPoint().shard()) {
       context.mark("inherited a subscription");
       trimmed = sequence;
@@ -338,8 +361,9 @@ final class ChangeLog {
   /** The head changes at once, since a split may hand it to a child before the write is sent. */
   private void openBatch() {
     if (open == null) {
-      open = new OpenBatch(sequence);
+      open = new OpenBatch(sequence, author);
       sequence = Math.max(sequence + 1, leastSequence);
+      author = ownName;
       logHead();
     }
   }
@@ -374,7 +398,9 @@ final class ChangeLog {
             position.originIndex(),
             open.millis,
             prepared.oldestStamp(),
-            open.inherited);
+            open.inherited,
+            author,
+            open.previousAuthor);
     open = null;
     forgetCommitted();
     latest.add(batch);
@@ -414,6 +440,7 @@ final class ChangeLog {
             trimmed,
             loggedBytes,
             List.copyOf(subscriptions.values()),
-            Optional.ofNullable(feed)));
+            Optional.ofNullable(feed),
+            author));
   }
 }

@@ -485,6 +485,7 @@ public sealed interface ShardRow extends Table.Sized {
    * @param origin the recovery point of the log that it was written in
    * @param trimmed the batches up to this one are deleted
    * @param loggedBytes the weight of all batches so far
+   * @param author the {@linkplain ChangeBatch#author author} of {@code sequence}
    */
   record ChangeLogHead(
       LogDependency origin,
@@ -492,7 +493,8 @@ public sealed interface ShardRow extends Table.Sized {
       long trimmed,
       long loggedBytes,
       List<Subscription> subscriptions,
-      Optional<FeedRetention> feed)
+      Optional<FeedRetention> feed,
+      int author)
       implements ShardRow {
     public ChangeLogHead {
       subscriptions = List.copyOf(subscriptions);

@@ -6,6 +6,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.backup.Backup;
+import dev.piecewise.store.contracts.backup.ChangeBatch;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.TransactionIds;
@@ -61,15 +62,11 @@ class ChangeLogTest {
 
   @Test
   void orHasGoneBackToBeforeTheBackupEvenIfItsNumbersAreAheadOfItsClock() {
-    long ahead = 1L << 50;
-    var head =
-        new ShardRow.ChangeLogHead(
-            new LogDependency(0, 1, 1, 1, 1), ahead, ahead, 0, List.of(), Optional.empty());
-    recoverWith(Map.of(RowKeys.CHANGE_LOG_HEAD, head));
+    recoverAheadOfTheClock();
     long cursor = backUp();
     pay();
 
-    recoverWith(Map.of(RowKeys.CHANGE_LOG_HEAD, head));
+    recoverAheadOfTheClock();
 
     assertThat(readAfter(cursor)).isEqualTo(new Backup.NotSubscribed());
   }
@@ -85,6 +82,25 @@ class ChangeLogTest {
     pay();
 
     assertThat(readAfter(cursor)).isEqualTo(new Backup.NotSubscribed());
+  }
+
+  /** B2044. The log is ahead of its clock, so each copy of it counts on by one. */
+  @Test
+  void aCopyOfTheLogGivesTheSameNumbersAnotherAuthor() {
+    recoverAheadOfTheClock();
+    long start = backUp();
+    Backup.Changes shared = changesAfter(start);
+    Map<Bytes, Object> copy = Map.copyOf(table.rows);
+    pay();
+    ChangeBatch original = changesAfter(start).batches().getLast();
+    assertThat(changesAfter(original.sequence()).afterAuthor()).isEqualTo(original.author());
+
+    restartWith(copy);
+    pay();
+
+    assertThat(changesAfter(original.sequence()).afterAuthor()).isNotEqualTo(original.author());
+    assertThat(changesAfter(original.previous()).afterAuthor())
+        .isEqualTo(shared.batches().getLast().author());
   }
 
   @Test
@@ -199,14 +215,30 @@ class ChangeLogTest {
     store.run(new Op.Add(KEY, 10));
   }
 
+  private void recoverAheadOfTheClock() {
+    long ahead = 1L << 50;
+    var head =
+        new ShardRow.ChangeLogHead(
+            new LogDependency(0, 1, 1, 1, 1), ahead, ahead, 0, List.of(), Optional.empty(), 0);
+    recoverWith(Map.of(RowKeys.CHANGE_LOG_HEAD, head));
+  }
+
   private void recoverWith(Map<Bytes, Object> rows) {
+    table.forcedAt++;
+    restartWith(rows);
+  }
+
+  private void restartWith(Map<Bytes, Object> rows) {
     table.rows.clear();
     table.rows.putAll(rows);
-    table.forcedAt++;
     table.recoveryPoint++;
     store.simulation.incarnation += 1_000_003;
     table.beginNextLeadership(store.simulation.contextOf(Table.REPLICA.at(0, "0")));
     store.simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private Backup.Changes changesAfter(long cursor) {
+    return ((Backup.FeedChanges) readAfter(cursor)).changes();
   }
 
   private Backup.Answer readAfter(long cursor) {

@@ -107,7 +107,7 @@ final class BackupModel implements Monitor {
         .forEach(id -> entries.propose(transactions.get(id)));
     long uncounted = 0;
     for (BackupDriver.Entry row : finished.entries()) {
-      if (row.content() instanceof Backup.Entry(StreamEntry entry)) {
+      if (row.content() instanceof Backup.Entry(StreamEntry entry, _)) {
         entries.see(row.name(), entry);
         uncounted++;
       }

@@ -104,7 +104,7 @@ class FeedTest {
       cluster
           .run("feed", "--after", cursor.substring(0, cursor.length() - 1))
           .isRefused("no cursor");
-      String foreign = new FeedCursor(List.of(new FeedCursor.Place(0, 1, 0))).text("another");
+      String foreign = new FeedCursor(List.of(new FeedCursor.Place(0, 1, 0)), 0).text("another");
       cluster.run("feed", "--after", foreign).isRefused("no cursor");
     }
   }

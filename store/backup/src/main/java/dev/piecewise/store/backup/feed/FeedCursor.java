@@ -2,6 +2,7 @@ package dev.piecewise.store.backup.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piecewise.store.contracts.backup.ChangeBatch;
 import dev.piecewise.store.contracts.ops.Slots;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -17,8 +19,10 @@ import java.util.zip.CRC32C;
  * its parts is. A shard that it does not name was split off later.
  *
  * @param places in the order of their slots
+ * @param history a hash of the {@linkplain ChangeBatch#author authors} of the batches that they end
+ *     in. It is 0 if all of those are, as for a cursor of version 1 or 2
  */
-public record FeedCursor(List<Place> places) {
+public record FeedCursor(List<Place> places, int history) {
   private static final String FORMAT = "c";
   private static final int MOST_VARINT_BYTES = 10;
 
@@ -31,18 +35,26 @@ public record FeedCursor(List<Place> places) {
     places = List.copyOf(places);
   }
 
+  /** Takes an author for each place. */
+  public static FeedCursor of(List<Place> places, IntStream authors) {
+    return new FeedCursor(places, authors.reduce(0, (hash, author) -> 31 * hash + author));
+  }
+
   /**
    * One word. It has the differences between neighbouring places, since it is printed on every
-   * line, and a checksum that also covers the cluster's identity.
+   * line, the history unless that is 0, and a checksum that also covers the cluster's identity.
    */
   public String text(String cluster) {
-    var out = ByteBuffer.allocate(Integer.BYTES + 3 * MOST_VARINT_BYTES * places.size());
+    var out = ByteBuffer.allocate(Integer.BYTES + MOST_VARINT_BYTES * (3 * places.size() + 1));
     var last = new Place(0, 0, 0);
     for (Place place : places) {
       put(place.firstSlot() - last.firstSlot(), out);
       put(place.batch() - last.batch(), out);
       put(place.commits(), out);
       last = place;
+    }
+    if (history != 0) {
+      put(history, out);
     }
     out.putInt(checksum(cluster, out.array(), out.position()));
     return FORMAT
@@ -60,8 +72,14 @@ public record FeedCursor(List<Place> places) {
       var in = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text.substring(FORMAT.length())));
       var places = new ArrayList<Place>();
       var last = new Place(0, 0, 0);
+      int history = 0;
       while (in.remaining() > Integer.BYTES) {
-        last = new Place(last.firstSlot() + (int) get(in), last.batch() + get(in), (int) get(in));
+        int number = (int) get(in);
+        if (in.remaining() == Integer.BYTES) {
+          history = number;
+          break;
+        }
+        last = new Place(last.firstSlot() + number, last.batch() + get(in), (int) get(in));
         if (last.firstSlot() < 0
             || last.firstSlot() >= Slots.COUNT
             || last.batch() < 0
@@ -70,7 +88,8 @@ public record FeedCursor(List<Place> places) {
         }
         places.add(last);
       }
-      return Optional.of(new FeedCursor(places)).filter(it -> it.text(cluster).equals(text));
+      return Optional.of(new FeedCursor(places, history))
+          .filter(it -> it.text(cluster).equals(text));
     } catch (IllegalArgumentException | BufferUnderflowException _) {
       return Optional.empty();
     }

@@ -237,6 +237,6 @@ final class FeedMerger {
   }
 
   private FeedCursor here() {
-    return new FeedCursor(logs.stream().map(ShardFeed::place).toList());
+    return ShardFeed.cursorOf(logs);
   }
 }

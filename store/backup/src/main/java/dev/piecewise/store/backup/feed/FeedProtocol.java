@@ -31,6 +31,9 @@ public final class FeedProtocol {
   private final FeedMerger merger = new FeedMerger();
   private long lastNumber;
 
+  /** The cursor that it began with, until the logs which that names have borne it out. */
+  private Optional<FeedCursor> unverified;
+
   /** From then on, a shard that is new can only be a child whose log is whole. */
   private boolean hasBegun;
 
@@ -46,6 +49,7 @@ public final class FeedProtocol {
       int feedTicks,
       int replyBytes) {
     this.hasBegun = after.isPresent();
+    this.unverified = after;
     this.awaitsDecisions = awaitsDecisions;
     this.feedTicks = feedTicks;
     this.replyBytes = replyBytes;
@@ -79,6 +83,7 @@ public final class FeedProtocol {
    * Takes any reply, late copies included.
    *
    * @throws CursorExpired if the feed cannot go on
+   * @throws ForeignCursor likewise
    */
   public void accept(Backup.Reply reply, Consumer<FeedEntry> sink) {
     Call call = unanswered.remove(reply.number());
@@ -103,8 +108,20 @@ public final class FeedProtocol {
     merger.read(shard, log, log.add(call.number(), reply.position(), answer, lastNumber));
     discover(reply.slots().last() + 1);
     hasBegun |= logs.values().stream().allMatch(it -> it.hasAnsweredAfter(0));
+    unverified.ifPresent(this::verify);
     merger.advance(sink);
     callIfNeeded();
+  }
+
+  /** Nothing is passed before every log has answered, so they still stand at the cursor. */
+  private void verify(FeedCursor cursor) {
+    List<ShardFeed> named = cursor.places().stream().map(it -> logs.get(it.firstSlot())).toList();
+    if (named.stream().allMatch(it -> it.hasAnsweredAfter(0))) {
+      if (ShardFeed.cursorOf(named).history() != cursor.history()) {
+        throw new ForeignCursor();
+      }
+      unverified = Optional.empty();
+    }
   }
 
   private void discover(int firstSlot) {

@@ -21,6 +21,7 @@ final class ShardFeed {
   /** The last batch that has been passed, and how many commits of the next. */
   private long passedBatch;
 
+  private int passedAuthor;
   private int passedCommits;
 
   /** How many of the next batch's dependencies are known to have been passed. */
@@ -40,13 +41,30 @@ final class ShardFeed {
     passedCommits = start.commits();
   }
 
-  /** Returns the new commits, but for those before the cursor. */
+  /** Only once they have all answered. */
+  static FeedCursor cursorOf(List<ShardFeed> logs) {
+    return FeedCursor.of(
+        logs.stream().map(ShardFeed::place).toList(),
+        logs.stream().mapToInt(it -> it.passedCommits > 0 ? it.batch().author() : it.passedAuthor));
+  }
+
+  /**
+   * Returns the new commits, but for those before the cursor.
+   *
+   * @throws ForeignCursor if the answer does not go on from what has been read
+   */
   List<ChangeBatch.Commit> add(
       long call, LogDependency position, Backup.FeedChanges answer, long lastCall) {
     int passed = queue.isEmpty() ? passedCommits : 0;
     if (answered == null) {
       passedBatch = answer.changes().after();
+      passedAuthor = answer.changes().afterAuthor();
       firstEnd = answer.last();
+    }
+    int lastAuthor = queue.isEmpty() ? passedAuthor : queue.getLast().batch().author();
+    if (answer.changes().afterAuthor() != lastAuthor
+        || (passed > 0 && answer.changes().batches().isEmpty())) {
+      throw new ForeignCursor();
     }
     answered =
         new Answered(call, position.position(), answer.undecidedFrom(), answer.changes().atEnd());
@@ -131,6 +149,7 @@ final class ShardFeed {
   void pass() {
     if (++passedCommits >= batch().commits().size()) {
       passedBatch = batch().sequence();
+      passedAuthor = batch().author();
       queuedBytes -= queue.removeFirst().bytes();
       passedCommits = 0;
       metDependencies = 0;

@@ -127,9 +127,11 @@ class FeedStartTest {
               0,
               millis,
               Long.MAX_VALUE,
-              false));
+              false,
+              0,
+              0));
     }
-    var changes = new Backup.Changes(after, batches, true);
+    var changes = new Backup.Changes(after, 0, batches, true);
     return new Backup.Reply(
         call.number(),
         SLOTS.get(shard),

@@ -158,9 +158,11 @@ public final class Backup {
    * The batches that follow {@code after}, with none left out.
    *
    * @param after above the one asked for if this shard's log for the subscriber begins later
+   * @param afterAuthor the {@linkplain ChangeBatch#author author} of that one
    * @param atEnd whether the shard had committed no others
    */
-  public record Changes(long after, List<ChangeBatch> batches, boolean atEnd) implements Answer {
+  public record Changes(long after, int afterAuthor, List<ChangeBatch> batches, boolean atEnd)
+      implements Answer {
     public Changes {
       batches = List.copyOf(batches);
     }
@@ -233,8 +235,18 @@ public final class Backup {
   /** That of a key which holds a stream. */
   public record Head(StreamHead head) implements Content {}
 
-  /** Beside a {@link Head}, and under its name: one for each of its entries. */
-  public record Entry(StreamEntry entry) implements Content {}
+  /**
+   * Beside a {@link Head}, and under its name: one for each of its entries.
+   *
+   * @param entry as a restore makes it, with the number and balance that the backup's other entries
+   *     leave it
+   * @param live what its own cluster gave it, which may have put others before it
+   */
+  public record Entry(StreamEntry entry, StreamEntry.Stamp live) implements Content {
+    public Entry(StreamEntry entry) {
+      this(entry, entry.stamp());
+    }
+  }
 
   /** That of an id. */
   public record Outcome(RecordedOutcome outcome) implements Content {}

@@ -20,6 +20,9 @@ import java.util.Optional;
  * @param millis when it was begun, by its leader's clock
  * @param undecidedFrom no attempt that holds keys after this write has a lower stamp
  * @param inherited whether it is a child's first
+ * @param author a random name of the process that wrote it, or 0 if that was of version 1 or 2.
+ *     Copies of a log give the same sequences out, but never under the same author
+ * @param previousAuthor that of {@code previous}
  */
 public record ChangeBatch(
     long sequence,
@@ -30,7 +33,9 @@ public record ChangeBatch(
     long originIndex,
     long millis,
     long undecidedFrom,
-    boolean inherited) {
+    boolean inherited,
+    int author,
+    int previousAuthor) {
   public ChangeBatch {
     dependencies = List.copyOf(dependencies);
     commits = List.copyOf(commits);

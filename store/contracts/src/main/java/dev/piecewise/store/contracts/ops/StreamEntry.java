@@ -21,6 +21,10 @@ public record StreamEntry(EntryId id, Bytes txn, Bytes text, Optional<Long> bala
     return new StreamEntry(stamp.id(), op.txn(), op.text(), stamp.balance());
   }
 
+  public Stamp stamp() {
+    return new Stamp(id, balance);
+  }
+
   public long number() {
     return id.number();
   }
