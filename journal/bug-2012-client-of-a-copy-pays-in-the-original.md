@@ -27,6 +27,6 @@ A count of forks above the count of recoveries needs no new field, and takes eff
 **Cost.** A cluster that really moves most nodes at once is taken for a copy, so its Java clients must connect again and its feed's cursors end. A client does not use a node on an empty folder until that has a topology.
 The 4,096th recovery of one cluster would count as a fork, and there is room for 1,023 forks in a line.
 
-**What is left.** A copy that is recovered at its original's peer addresses cannot be told from going back to it, and keeps the identity. So does a local cluster on a snapshot of its disk, which needs no `recover`. Both list only their own nodes.
+**What is left.** A copy that is recovered at its original's peer addresses cannot be told from going back to it, and keeps the identity. So does a local cluster on a snapshot of its disk, which needs no `recover`. Both list only their own nodes, and [neither takes a cursor of the other's history](bug-2044-cursor-of-a-copy.md#the-copies-that-keep-their-identity). A client that dials those addresses reaches whichever of the two the network leads it to, as after any return to a cold copy.
 
 **Tests.** `ForkedClusterTest`, `ForkTest`, `GenerationForkTest` and `NodeListTest`.

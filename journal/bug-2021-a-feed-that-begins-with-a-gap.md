@@ -33,3 +33,21 @@ Two shards that share no transaction have nothing but clocks to compare their pa
 **Cost.** A field in `FeedChanges`, and one or two lines on standard error.
 
 **Test.** `FeedStartTest`.
+
+## Why the rest stays
+
+A start has a gap if it prints x and leaves out y, though y was sent after x was answered. No reader can rule that out.
+
+Take two shards that share no transaction, each with a client that pays without a pause. Any start leaves out some last y on the second shard, and prints some first x on the first. The logs show only each leader's own time for them.
+Now shift all that the second shard did by a few commits' time, and its clock as far the other way. The logs are the same, and a clock that has since been put right shows nothing. In one of the two directions, the start now has a gap.
+To print more only moves the question to an earlier pair, until a log ends.
+
+So a fix must make the shards agree on an instant while they write, and each way costs every user of the cluster:
+
+| Way | Cost |
+|---|---|
+| A barrier: all shards hold their replies until each has logged a mark | Every payment stalls for the slowest shard, when the feed is turned on and for each segment. A reader that dies then would delay commits, which the feed promises never to do |
+| Each commit waits out the clocks' possible difference, as in Spanner | 250 ms on every payment |
+| A hybrid logical clock in every vote and request | It sees the order of one node's clients, but not of a client that pays through two nodes |
+
+What needs no clock holds: the output is a serial order that goes on from a state that could have been, and a backup's cursor has no such edge.

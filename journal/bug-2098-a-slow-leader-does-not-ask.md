@@ -9,7 +9,7 @@
 **The same elsewhere.** A request with several such keys asked only about the latest time. The slow clock and one other settled that, and left an earlier time open, which then counted as not passed. A question now has all the times. The same test pointed that out.
 
 `SCAN` went by that lower bound, and so listed a key for a round trip after its time, with right clocks too. It now uses the leader's own clock while that lies within a round trip above the bound.
-With a wrong clock on the leader, a scan is still off by up to that round trip, since it takes no locks and does not wait.
+With a wrong clock on the leader, a scan was still off by up to that round trip. [It now asks the clocks](bug-2260-scan-guesses-the-time.md).
 
 **Cost.** While one follower's clock is ahead, requests for keys that it takes for overdue wait for a round trip. That was so only for the leader's own clock.
 

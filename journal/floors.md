@@ -15,7 +15,7 @@ On real machines, a one-core leader with the hottest shard's share marked 280,00
 All of it is advice, but for the decline, which is an ordinary read. So the shard's model treats `AwaitFunds` as a `Read`, and `RowLock.admits` still guards every floor.
 `participant.refines-shard.funds`, `participant.progress.funds` and `coordinator.refines.funds` check it.
 
-**Its reach.** A decline must name the first false operation. So a debit waits this way only if nothing but `SET`s and `DEL`s of other keys come before it. Any other queues for its lock.
+**Its reach.** A decline must name the first false operation. So a debit waits this way only if nothing but `SET`s and `DEL`s of other keys come before it. Any other queues for its lock. Since streams those can be false too, so [only a first debit is declined by the read](bug-2181-a-decline-names-a-later-op.md).
 
 [Locks with lanes](lock-lanes.md) gave the rule this form. The figures below are of its first one, which refused a debit only once, and only on a row with three holders.
 

@@ -180,7 +180,7 @@ public final class FeedCommand implements Callable<Integer> {
           var _ = replies.submit(() -> exchange(call, router));
         }
         Backup.Reply reply = replies.take().get();
-        protocol.start().noteSkew(clocks.skewMillis());
+        protocol.start().noteSkew(clocks);
         protocol.accept(
             reply,
             entry -> {

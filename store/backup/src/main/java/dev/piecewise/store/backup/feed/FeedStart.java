@@ -20,6 +20,7 @@ public final class FeedStart {
   private long nowMillis = Long.MIN_VALUE / 2;
 
   private long skewMillis;
+  private long marginMillis = MOST_SKEW_MILLIS;
   private boolean isReached;
   private long leftOut;
 
@@ -32,7 +33,7 @@ public final class FeedStart {
    */
   public Optional<Instant> completeAfter() {
     return trustsClocks()
-        ? Optional.of(Instant.ofEpochMilli(completeAfterMillis + MOST_SKEW_MILLIS))
+        ? Optional.of(Instant.ofEpochMilli(completeAfterMillis + marginMillis))
         : Optional.empty();
   }
 
@@ -45,9 +46,9 @@ public final class FeedStart {
     return earliest;
   }
 
-  /** See {@link LeaderClocks#skewMillis}. */
-  public void noteSkew(long millis) {
-    skewMillis = millis;
+  public void noteSkew(LeaderClocks clocks) {
+    skewMillis = clocks.skewMillis();
+    marginMillis = Math.max(MOST_SKEW_MILLIS, clocks.mostSkewMillis());
   }
 
   void noteClock(long millis) {

@@ -53,10 +53,21 @@ class FeedStartTest {
   @Test
   void whatAClockThatIsALittleBehindCouldExplainIsNot() {
     FeedProtocol feed = feedAfter(Optional.empty());
-    feed.start().noteSkew(15);
+    feed.start().noteSkew(clocksApart(15, 0));
 
     assertThat(read(feed)).containsExactly(30L, 50L, 60L);
     assertThat(feed.start().completeAfter()).contains(Instant.ofEpochMilli(40 + 250));
+  }
+
+  /** B2261. The shortest log may have begun at 640 by the other shard's clock. */
+  @Test
+  void theTimeHoldsThoughSlowAnswersHideAClockThatIsFarBehind() {
+    FeedProtocol feed = feedAfter(Optional.empty());
+    feed.start().noteSkew(clocksApart(600, 500));
+    read(feed);
+
+    assertThat(feed.start().completeAfter().orElseThrow())
+        .isAfterOrEqualTo(Instant.ofEpochMilli(40 + 600));
   }
 
   @Test
@@ -72,7 +83,7 @@ class FeedStartTest {
   @Test
   void clocksThatDisagreeLeaveNothingOutAndGiveNoTime() {
     FeedProtocol feed = feedAfter(Optional.empty());
-    feed.start().noteSkew(251);
+    feed.start().noteSkew(clocksApart(251, 0));
 
     assertThat(read(feed)).containsExactly(20L, 30L, 50L, 60L);
     assertThat(feed.start().completeAfter()).isEmpty();
@@ -89,6 +100,13 @@ class FeedStartTest {
 
     clocks.hear(1_009_500, 10_000, 10_010);
     assertThat(clocks.skewMillis()).isEqualTo(500);
+  }
+
+  private static LeaderClocks clocksApart(long millis, long roundTripMillis) {
+    var clocks = new LeaderClocks();
+    clocks.hear(millis, 0, roundTripMillis);
+    clocks.hear(0, 0, roundTripMillis);
+    return clocks;
   }
 
   private static FeedProtocol feedAfter(Optional<FeedCursor> cursor) {
