@@ -16,3 +16,4 @@ It lists a key only if its time cannot have passed when the scan came. If a page
 
 **Tests.** `LateCaptureTest.alsoIfTheLeadersClockIsWrong` and `.aScanListsAKeyThatNeverEnds`, in virtual time. `.aScanListsAKeyJustUntilItsTime` demanded a key of a scan that was sent 70 ms before its time, on links of 40 ms, and so was answered after it.
 Only the leader's own clock could show that. It now demands it from 80 ms, as the test of a capture does.
+The check `participant.holds.scans` runs it through crashes and a split, and finds the planted `scan-does-not-ask-the-clocks` in 5 runs.

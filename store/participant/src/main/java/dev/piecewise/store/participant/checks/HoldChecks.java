@@ -18,6 +18,7 @@ import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
@@ -68,6 +69,8 @@ final class HoldChecks {
 
   private static final List<ShardWorkItem> PAYMENT =
       List.of(AUTHORIZE, pay(1, HOLD), LOOK, pay(2, BALANCE), LOOK, pay(3, HOLD), LOOK);
+
+  private static final ShardWorkItem SCAN = new ShardWorkItem.Scan(ScanCursors.of(HOLD), 1);
 
   private HoldChecks() {}
 
@@ -171,6 +174,17 @@ final class HoldChecks {
         unseen("participant.holds.one-slow-clock", ShardScenario.of(ROOMY, 3, 1))
             .clockReadingsOn(0, 0)
             .search(Search.deep(STORMY.timers(1), 200, 400)),
+        splitting()
+            .allReal(
+                "participant.holds.scans",
+                List.of(AUTHORIZE, SCAN, SCAN, pay(1, BALANCE), SCAN),
+                MEASURED,
+                shards -> shards.watchedBy("overdue hold", Unseen::new))
+            .clockReadings(DUE + 1)
+            .patience(30_000)
+            .finishes("every request is answered", it -> it.only(AnyCoordinator.class).isAnswered())
+            .reachesMark("asked the clocks about a scan")
+            .search(Search.deep(STORMY, 100, 400)),
         ShardScenario.of(ROOMY, 3)
             .allRealAndOpen(
                 "participant.holds.late-readings",
@@ -212,6 +226,8 @@ final class HoldChecks {
                     && !(results.getFirst() instanceof OpResult.Value(var held)
                         && held.isPresent()),
                 "nobody sees an overdue key");
+        case Event.Sent(_, Shard.Keys page, _) ->
+            Require.that(!page.keys().contains(HOLD), "no scan lists an overdue key");
         default -> {}
       }
     }
