@@ -12,7 +12,8 @@ It lists a key only if its time cannot have passed when the scan came. If a page
 | Ask the clocks, and judge the rows that were read before | The second mistake, in a wider window |
 | Ask before every page of a shard that has keys falling due | Every page would take a round trip more. With one replica down it would wait for a tick, since two clocks agree on no single time |
 
-**Cost.** A page takes a round trip and a second read more if one of its keys fell due since the last poll, at most 250 ms ago, or is about to. Other scans go on meanwhile.
+**Cost.** A page takes a round trip and a second read more if one of its keys fell due since the last poll, at most 250 ms ago, or is about to. Other scans go on meanwhile. With one replica down, a time between the two other clocks waits for the next poll, as a `GET` of that key does.
+On three processes with 1,000 keys falling due a second, 4,925 pages had no wrong key. The median page took 3 ms and the slowest 45 ms, or 249 ms with one node down.
 
 **Tests.** `LateCaptureTest.alsoIfTheLeadersClockIsWrong` and `.aScanListsAKeyThatNeverEnds`, in virtual time. `.aScanListsAKeyJustUntilItsTime` demanded a key of a scan that was sent 70 ms before its time, on links of 40 ms, and so was answered after it.
 Only the leader's own clock could show that. It now demands it from 80 ms, as the test of a capture does.
