@@ -77,6 +77,7 @@ final class TableBenchmark {
         if (left == stretch) {
           store.awaitSync();
         }
+        awaitMerges();
         double transfers = stretch * APPLIED_PER_SECOND / 3.0;
         System.out.printf(
             "%.1f us of CPU and %.0f bytes a transfer, of which merges %.1f and %.0f;"
@@ -191,6 +192,14 @@ final class TableBenchmark {
     return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
   }
 
+  /** Or a fast clock would spread merges that fall together. */
+  private static void awaitMerges() throws InterruptedException {
+    for (long before = -1; before != ofMerges(TableBenchmark::cpuNanos); ) {
+      before = ofMerges(TableBenchmark::cpuNanos);
+      Thread.sleep(100);
+    }
+  }
+
   private static long ofMerges(ToLongFunction<Path> counter) {
     return Arrays.stream(PROCESS.resolve("task").toFile().listFiles())
         .map(File::toPath)
@@ -207,7 +216,7 @@ final class TableBenchmark {
     return Long.parseLong(lineOf(task.resolve("io"), "wchar").replaceAll("\\D", ""));
   }
 
-  /** Empty if its thread has ended. */
+  /** Empty if the file is that of a thread which has ended. */
   private static String lineOf(Path file, String name) {
     try {
       return Files.readAllLines(file).stream()
