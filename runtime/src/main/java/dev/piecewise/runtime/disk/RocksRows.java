@@ -42,10 +42,7 @@ final class RocksRows {
   /** A scan looks at many rows of the open table, so scans that keep coming have it spilled. */
   private static final int MOST_SCANNED_BYTES = 8 << 20;
 
-  /** A scan that passes over more of RocksDB's tombstones, for a few ms, has them compacted. */
-  private static final int TOLERATED_DELETIONS = 10_000;
-
-  /** One that meets so many dead entries in a row does not go on. */
+  /** A scan that meets so many dead entries of RocksDB in a row does not go on. */
   private static final int MOST_SKIPPED_ROWS = 100_000;
 
   /** A smaller range is not worth the syncs of a file of its own. */
@@ -62,6 +59,7 @@ final class RocksRows {
       WriteBufferFlusher spiller,
       RangeTransfers transfers,
       SpaceReclaimer reclaimer,
+      TombstoneCleaner cleaner,
       RocksReader reader,
       FamilyScanner scanner,
       FamilyFilter.Shared filters,
@@ -219,7 +217,8 @@ final class RocksRows {
     var tables = new ArrayList<>(sealed);
     tables.addFirst(open);
     ColumnFamilyHandle family = family();
-    long deletionsBefore = shared.reclaimer.deletionsPassed();
+    long tombstonesBefore = shared.cleaner.tombstonesPassed();
+    long rows = 0;
     Bytes reached = from;
     try (var bound = new Slice(to.unwrap());
         var options =
@@ -230,7 +229,7 @@ final class RocksRows {
                 : shared.families.database.newIterator(
                     family, options.setIterateUpperBound(bound))) {
       var scan = new RocksScan(tables, stored, from, to);
-      for (boolean more = true; more && scan.next(); ) {
+      for (boolean more = true; more && scan.next(); rows++) {
         reached = scan.key();
         more = wantsMore.test(new Disk.Row(reached, shared.codec.decode(scan.value())));
       }
@@ -240,11 +239,11 @@ final class RocksRows {
           || e.getStatus().getCode() != Status.Code.Incomplete) {
         throw RocksStore.failure(e);
       }
-      shared.reclaimer.await(new SpaceReclaimer.Scanned(family, from, reached, to), later);
+      shared.cleaner.await(new TombstoneCleaner.Scanned(family, spilling, from, reached, to), later);
       return false;
     }
-    if (shared.reclaimer.deletionsPassed() - deletionsBefore > TOLERATED_DELETIONS) {
-      shared.reclaimer.clear(new SpaceReclaimer.Scanned(family, from, reached, to));
+    if (TombstoneCleaner.areTooMany(shared.cleaner.tombstonesPassed() - tombstonesBefore, rows)) {
+      shared.cleaner.cover(new TombstoneCleaner.Scanned(family, spilling, from, reached, to));
     }
     scannedBytes += open.bytesAround(from, to);
     if (scannedBytes >= MOST_SCANNED_BYTES) {
@@ -458,7 +457,7 @@ final class RocksRows {
       if (writeBuffer.ranges().stream().anyMatch(RocksRows::coversEverything)) {
         shared.reclaimer.erased(family, () -> filter.onErased(family));
       } else {
-        writeBuffer.ranges().forEach(it -> shared.reclaimer.deleted(family, it.from(), it.to()));
+        writeBuffer.ranges().forEach(it -> shared.reclaimer.deleted(family, it));
       }
     } catch (RocksDBException e) {
       throw RocksStore.failure(e);

@@ -83,6 +83,7 @@ public final class RocksStore implements DiskStore {
   private final WriteBufferFlusher writeBufferFlusher;
   private final RangeTransfers transfers;
   private final SpaceReclaimer spaceReclaimer;
+  private final TombstoneCleaner cleaner;
   private final RocksReader reader;
   private final FamilyScanner scanner;
   private final BackgroundThread flushing;
@@ -108,6 +109,7 @@ public final class RocksStore implements DiskStore {
     writeBufferFlusher = new WriteBufferFlusher(memtableBytes, onFailure);
     transfers = new RangeTransfers(memtableBytes / 8, onFailure);
     spaceReclaimer = new SpaceReclaimer(database, onFailure);
+    cleaner = new TombstoneCleaner(columnFamilies, spaceReclaimer, onFailure);
     reader = new RocksReader(database, onFailure);
     scanner = new FamilyScanner(database, onFailure);
     long rowBytes = settings.cacheBytes() - settings.blockCacheBytes();
@@ -120,6 +122,7 @@ public final class RocksStore implements DiskStore {
             writeBufferFlusher,
             transfers,
             spaceReclaimer,
+            cleaner,
             reader,
             scanner,
             new FamilyFilter.Shared(columnFamilies, scanner, folder, settings.filterBytes()),
@@ -337,6 +340,7 @@ public final class RocksStore implements DiskStore {
     }
     waiters.add(new Waiter(List.of(), () -> {}));
     flushing.join();
+    cleaner.close();
     spaceReclaimer.close();
     reader.close();
     scanner.close();

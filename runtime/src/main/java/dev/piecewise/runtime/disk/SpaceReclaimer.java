@@ -1,16 +1,15 @@
 package dev.piecewise.runtime.disk;
 
-import dev.piecewise.machine.Bytes;
 import java.io.File;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.rocksdb.ColumnFamilyHandle;
@@ -18,32 +17,30 @@ import org.rocksdb.ColumnFamilyMetaData;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.Range;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.SstFileMetaData;
 
 /**
- * Compacts erased disks, large deleted ranges, and ranges whose tombstones make scans slow. RocksDB
- * does so only as later writes drive it, and these may get none. On a disk that is nearly full it
- * also sweeps: it merges whole families, to free what single rows' deletions have left.
+ * Compacts erased disks, and those of which a good part has been deleted by ranges. RocksDB does so
+ * only as later writes drive it, and these may get none. On a disk that is nearly full it also
+ * sweeps, to free what smaller deletions have left.
+ *
+ * <p>A universal compaction ignores the bounds that it is given, and rewrites its whole family. So
+ * outside a sweep, one runs only if what it frees is in proportion to that.
  */
 final class SpaceReclaimer implements AutoCloseable {
-  /** Other compactions may be ahead, and a scan that waits holds up its whole table. */
-  private static final long LONGEST_WAIT_MILLIS = 1_000;
-
   private static final long LARGE_RANGE_BYTES = 16 << 20;
+
+  /** So at most three bytes are rewritten for each that is freed. */
+  private static final double LEAST_DELETED_SHARE = 0.25;
 
   /** A merge that can free a smaller share of its family's rows is followed by a longer rest. */
   private static final double LEAST_WORTHWHILE_SHARE = 0.01;
 
   private static final int RESTS_PER_POOR_SWEEP = 9;
-
-  /** A scan of a range, which came as far as the row {@code reached}, and looked on from there. */
-  record Scanned(ColumnFamilyHandle family, Bytes from, Bytes reached, Bytes to) {}
 
   private record Changed(ColumnFamilyHandle family, double share) {}
 
@@ -60,9 +57,11 @@ final class SpaceReclaimer implements AutoCloseable {
           .setCanceled(false);
   private final BlockingQueue<Compaction> due = new LinkedBlockingQueue<>();
 
-  /** One range of a family at a time, since every scan of it asks until it is cleared. */
-  private final Map<ColumnFamilyHandle, CompletableFuture<Void>> clearing =
-      new ConcurrentHashMap<>();
+  /**
+   * The large ranges that each family has lost since it was last compacted here, which do not
+   * overlap. The thread's own.
+   */
+  private final Map<ColumnFamilyHandle, List<WriteBuffer.Range>> deletedRanges = new HashMap<>();
 
   private final BackgroundThread backgroundThread;
   private final AtomicBoolean isSweeping = new AtomicBoolean();
@@ -77,18 +76,64 @@ final class SpaceReclaimer implements AutoCloseable {
   void erased(ColumnFamilyHandle family, Runnable done) {
     due.add(
         () -> {
-          database.compactRange(family, null, null, options);
+          compact(family);
           done.run();
         });
   }
 
-  void deleted(ColumnFamilyHandle family, Bytes from, Bytes to) {
+  void deleted(ColumnFamilyHandle family, WriteBuffer.Range range) {
     due.add(
         () -> {
-          if (bytesWithin(family, from, to) >= LARGE_RANGE_BYTES) {
-            database.compactRange(family, from.unwrap(), to.unwrap(), options);
+          if (isLarge(family, range)) {
+            List<WriteBuffer.Range> unmerged =
+                deletedRangesOf(family).stream().filter(it -> isLarge(family, it)).toList();
+            deletedRanges.put(family, union(unmerged, range));
+            compactIfWorthwhile(family, deletedRangesOf(family));
           }
         });
+  }
+
+  private boolean isLarge(ColumnFamilyHandle family, WriteBuffer.Range range) {
+    return bytesWithin(family, List.of(range)) >= LARGE_RANGE_BYTES;
+  }
+
+  /** These ranges do not overlap, and have no rows. */
+  void emptied(ColumnFamilyHandle family, List<WriteBuffer.Range> ranges) {
+    due.add(() -> compactIfWorthwhile(family, ranges));
+  }
+
+  private void compactIfWorthwhile(ColumnFamilyHandle family, List<WriteBuffer.Range> ranges)
+      throws RocksDBException {
+    if (shareWithin(family, ranges) >= LEAST_DELETED_SHARE) {
+      compact(family);
+    }
+  }
+
+  private void compact(ColumnFamilyHandle family) throws RocksDBException {
+    database.compactRange(family, null, null, options);
+    deletedRanges.remove(family);
+  }
+
+  private List<WriteBuffer.Range> deletedRangesOf(ColumnFamilyHandle family) {
+    return deletedRanges.getOrDefault(family, List.of());
+  }
+
+  private static List<WriteBuffer.Range> union(
+      List<WriteBuffer.Range> disjoint, WriteBuffer.Range added) {
+    var union = new ArrayList<WriteBuffer.Range>();
+    WriteBuffer.Range joined = added;
+    for (WriteBuffer.Range range : disjoint) {
+      if (range.from().compareTo(added.to()) > 0 || range.to().compareTo(added.from()) < 0) {
+        union.add(range);
+      } else {
+        joined =
+            new WriteBuffer.Range(
+                Collections.min(List.of(range.from(), joined.from())),
+                Collections.max(List.of(range.to(), joined.to())));
+      }
+    }
+    union.add(joined);
+    return union;
   }
 
   /** If it is true, {@link #sweep} must follow. */
@@ -106,7 +151,7 @@ final class SpaceReclaimer implements AutoCloseable {
           long beganNanos = System.nanoTime();
           List<Changed> changed =
               families.stream()
-                  .map(it -> new Changed(it, newerShareOf(database.getColumnFamilyMetaData(it))))
+                  .map(it -> new Changed(it, changedShareOf(it)))
                   .filter(it -> it.share() > 0)
                   .sorted(Comparator.comparing(Changed::share).reversed())
                   .toList();
@@ -127,8 +172,14 @@ final class SpaceReclaimer implements AutoCloseable {
 
   private void mergeIfItFits(ColumnFamilyHandle family, File volume) throws RocksDBException {
     if (database.getColumnFamilyMetaData(family).size() < volume.getUsableSpace() / 4 * 3) {
-      database.compactRange(family, null, null, options);
+      compact(family);
     }
+  }
+
+  private double changedShareOf(ColumnFamilyHandle family) {
+    return Math.max(
+        newerShareOf(database.getColumnFamilyMetaData(family)),
+        shareWithin(family, deletedRangesOf(family)));
   }
 
   /** Of a family's rows, those outside its oldest sorted run. Each may hide an older one. */
@@ -147,52 +198,24 @@ final class SpaceReclaimer implements AutoCloseable {
     return rows == 0 ? 0 : (double) (rows - oldestRows) / rows;
   }
 
-  private long bytesWithin(ColumnFamilyHandle family, Bytes from, Bytes to) {
-    try (var start = new Slice(from.unwrap());
-        var limit = new Slice(to.unwrap())) {
-      return database
-          .getApproximateSizes(
-              family, List.of(new Range(start, limit)), SizeApproximationFlag.INCLUDE_FILES)[0];
-    }
+  /** Of the bytes in a family's files. */
+  private double shareWithin(ColumnFamilyHandle family, List<WriteBuffer.Range> ranges) {
+    long bytes = database.getColumnFamilyMetaData(family).size();
+    return bytes == 0 ? 0 : (double) bytesWithin(family, ranges) / bytes;
   }
 
-  /** How many tombstones the scans of this thread have passed over so far. */
-  long deletionsPassed() {
-    return database.getPerfContext().getInternalDeleteSkippedCount();
-  }
-
-  void clear(Scanned range) {
-    if (clearing.putIfAbsent(range.family(), new CompletableFuture<>()) == null) {
-      due.add(
-          () -> {
-            database.compactRange(range.family(), range.from().unwrap(), endOf(range), options);
-            clearing.remove(range.family()).complete(null);
-          });
-    }
-  }
-
-  /** The same, and calls back from any thread once it is done, or has taken too long. */
-  void await(Scanned range, Runnable done) {
-    clear(range);
-    var _ =
-        clearing
-            .getOrDefault(range.family(), CompletableFuture.completedFuture(null))
-            .copy()
-            .completeOnTimeout(null, LONGEST_WAIT_MILLIS, TimeUnit.MILLISECONDS)
-            .thenRun(done);
-  }
-
-  /** The rest of the range may be vast. A scan looks two rows beyond the last that it showed. */
-  private byte[] endOf(Scanned range) {
-    try (var bound = new Slice(range.to().unwrap());
-        var reading = new ReadOptions().setIterateUpperBound(bound).setFillCache(false);
-        RocksIterator rows = database.newIterator(range.family(), reading)) {
-      rows.seek(range.reached().unwrap());
-      for (int step = 0; step < 2 && rows.isValid(); step++) {
-        rows.next();
+  private long bytesWithin(ColumnFamilyHandle family, List<WriteBuffer.Range> ranges) {
+    long bytes = 0;
+    for (WriteBuffer.Range range : ranges) {
+      try (var start = new Slice(range.from().unwrap());
+          var limit = new Slice(range.to().unwrap())) {
+        bytes +=
+            database
+                .getApproximateSizes(
+                    family, List.of(new Range(start, limit)), SizeApproximationFlag.INCLUDE_FILES)[0];
       }
-      return rows.isValid() ? rows.key() : range.to().unwrap();
     }
+    return bytes;
   }
 
   private void run() throws InterruptedException, RocksDBException {
