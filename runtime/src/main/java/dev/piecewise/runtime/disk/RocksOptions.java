@@ -2,9 +2,9 @@ package dev.piecewise.runtime.disk;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Properties;
-import java.util.stream.IntStream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -46,13 +46,26 @@ final class RocksOptions implements AutoCloseable {
 
   static final long FILE_BYTES = 64 << 20;
 
-  /** Families that grow alike would all merge at once, if they did so at the same count of runs. */
-  private static final int FEWEST_RUNS = 5;
+  /**
+   * A family's runs are merged once there are so many. Fewer would have each row rewritten more
+   * often, and more would slow the reads that come this far.
+   */
+  private static final int FEWEST_RUNS = 8;
 
-  private static final int MOST_RUNS = 7;
+  private static final int MOST_RUNS = 14;
 
-  /** A family is merged whole once its newer runs are this large, as a share of its oldest. */
-  private static final int MOST_STALE_PERCENT = 100;
+  /** With so many runs beyond its limit, a family has RocksDB slow all writes, or stop them. */
+  private static final int SLOWING_EXTRA_RUNS = 14;
+
+  private static final int STOPPING_EXTRA_RUNS = 30;
+
+  /** A family is then merged whole if its newer runs are this large, as a share of its oldest. */
+  private static final int LEAST_NEWER_PERCENT = 100;
+
+  private static final int MOST_NEWER_PERCENT = 200;
+
+  /** The fractions of its multiples lie evenly, however many are taken. */
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
   static final long BYTES_PER_SYNC = 256 << 10;
 
@@ -66,18 +79,15 @@ final class RocksOptions implements AutoCloseable {
   final FlushOptions flushing = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
 
   private final Cache cache;
-  private final CompactionOptionsUniversal merging =
-      new CompactionOptionsUniversal().setMaxSizeAmplificationPercent(MOST_STALE_PERCENT);
+  private final long memtableBytes;
   private final Filter bloom = new BloomFilter(BLOOM_BITS_PER_KEY);
-  private final List<ColumnFamilyOptions> families;
+  private final Map<String, ColumnFamilyOptions> families = new HashMap<>();
+  private boolean isSalvage;
 
   RocksOptions(RocksStore.Settings settings) {
     cache =
         new HyperClockCache(settings.blockCacheBytes(), ANY_BLOCK_SIZE, CACHE_SHARD_BITS, false);
-    families =
-        IntStream.rangeClosed(FEWEST_RUNS, MOST_RUNS)
-            .mapToObj(runs -> family(runs, settings.memtableBytes() / 4))
-            .toList();
+    memtableBytes = settings.memtableBytes() / 4;
     database =
         withFileChecksums()
             .setMaxBgErrorResumeCount(0)
@@ -102,15 +112,33 @@ final class RocksOptions implements AutoCloseable {
   /** Lets a database open although some of its files are bad, and keeps it from merging them. */
   RocksOptions forSalvage() {
     database.setParanoidChecks(false);
-    families.forEach(family -> family.setDisableAutoCompactions(true));
+    isSalvage = true;
     return this;
   }
 
-  ColumnFamilyOptions familyOf(String owner) {
-    return families.get(Math.floorMod(owner.hashCode(), families.size()));
+  synchronized ColumnFamilyOptions familyOf(String owner) {
+    return families.computeIfAbsent(owner, _ -> family(families.size()));
   }
 
-  private ColumnFamilyOptions family(int runs, long memtableBytes) {
+  /**
+   * Each has limits of its own, or families that grow alike would all be merged at once. See
+   * journal/even-merges.md.
+   */
+  private ColumnFamilyOptions family(int number) {
+    int runs = FEWEST_RUNS + number % (MOST_RUNS - FEWEST_RUNS + 1);
+    double stagger = (number * GOLDEN_RATIO) % 1;
+    int percent =
+        LEAST_NEWER_PERCENT + (int) (stagger * (MOST_NEWER_PERCENT - LEAST_NEWER_PERCENT));
+    try (var merging = new CompactionOptionsUniversal()) {
+      return anyFamily()
+          .setCompactionOptionsUniversal(merging.setMaxSizeAmplificationPercent(percent))
+          .setLevel0FileNumCompactionTrigger(runs)
+          .setLevel0SlowdownWritesTrigger(runs + SLOWING_EXTRA_RUNS)
+          .setLevel0StopWritesTrigger(runs + STOPPING_EXTRA_RUNS);
+    }
+  }
+
+  private ColumnFamilyOptions anyFamily() {
     // Filters and indexes are in pieces, which the cache holds as they are needed.
     var tables =
         new BlockBasedTableConfig()
@@ -130,11 +158,10 @@ final class RocksOptions implements AutoCloseable {
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         // Levelled compaction would rewrite a whole level for every few small files.
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        .setCompactionOptionsUniversal(merging)
+        .setDisableAutoCompactions(isSalvage)
         // Or every family that was founded on one day would be rewritten on another, each month.
         .setPeriodicCompactionSeconds(0)
-        .setTtl(0)
-        .setLevel0FileNumCompactionTrigger(runs);
+        .setTtl(0);
   }
 
   /** Tables may take half of the descriptors that nothing else needs. */
@@ -158,11 +185,10 @@ final class RocksOptions implements AutoCloseable {
   @Override
   public void close() {
     database.close();
-    families.forEach(ColumnFamilyOptions::close);
+    families.values().forEach(ColumnFamilyOptions::close);
     writing.close();
     flushing.close();
     pace.close();
-    merging.close();
     bloom.close();
     cache.close();
   }
