@@ -15,3 +15,5 @@
 **Tests.** `SpaceReclaimerTest.aScanOfAnEmptiedRangeIsPutOffUntilItsTombstonesAreGone` and `fewerTombstonesGoOnceAScanHasPassedOverThem`, and `ColdReadsTest.aScanIsPutOffOnlyOnceAndKeepsItsTurn`.
 
 **Cost.** More compactions where scans follow deletions. While a scan is put off, the reads of its own shard wait behind it.
+
+**Since then** the compaction, which rewrote the whole shard, [has been replaced](bug-2056-a-range-rewrites-its-shard.md).

@@ -9,3 +9,5 @@
 **Test.** `SpaceReclaimerTest.aLargeDeletedRangeGivesItsSpaceBack`.
 
 **Cost.** Those compactions come sooner, also for a split's parent and for large votes.
+
+**Since then** such ranges [must add up to a quarter of their shard](bug-2056-a-range-rewrites-its-shard.md).

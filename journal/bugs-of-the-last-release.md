@@ -73,8 +73,8 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2053 | `shelf-forgets-a-change shared` | Shows | Shows | [Fixed since](bug-2053-spilled-value-loses-its-sharing.md) |
 | B2055 | `clock-step-stops-the-flush one` | Shows |  | Open, with this test |
 | B2055 | `clock-step-stops-the-flush three` | Shows |  | Open, with the test of another case |
-| B2056 | `poll-rewrites-the-shard stalls` | Shows |  | Open, with the test of another case |
-| B2056 | `poll-rewrites-the-shard writes` | Shows | Shows | Open, with this test |
+| B2056 | `poll-rewrites-the-shard stalls` | Shows |  | [Fixed since](bug-2056-a-range-rewrites-its-shard.md) |
+| B2056 | `poll-rewrites-the-shard writes` | Shows | Shows | [Fixed since](bug-2056-a-range-rewrites-its-shard.md) |
 | B2058 | `own-name-on-loopback` | Cannot tell | Shows | Open, with this test |
 | B2059 | `client-keeps-the-first-hosts-file` | Cannot tell | Shows | Open, with this test |
 | B2060 | `low-ulimit-stops-the-node` | Cannot tell | Shows | Open, with this test |

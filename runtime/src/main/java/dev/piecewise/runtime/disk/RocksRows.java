@@ -239,7 +239,8 @@ final class RocksRows {
           || e.getStatus().getCode() != Status.Code.Incomplete) {
         throw RocksStore.failure(e);
       }
-      shared.cleaner.await(new TombstoneCleaner.Scanned(family, spilling, from, reached, to), later);
+      shared.cleaner.await(
+          new TombstoneCleaner.Scanned(family, spilling, from, reached, to), later);
       return false;
     }
     if (TombstoneCleaner.areTooMany(shared.cleaner.tombstonesPassed() - tombstonesBefore, rows)) {

@@ -212,7 +212,8 @@ final class SpaceReclaimer implements AutoCloseable {
         bytes +=
             database
                 .getApproximateSizes(
-                    family, List.of(new Range(start, limit)), SizeApproximationFlag.INCLUDE_FILES)[0];
+                    family, List.of(new Range(start, limit)), SizeApproximationFlag.INCLUDE_FILES)[
+                0];
       }
     }
     return bytes;
