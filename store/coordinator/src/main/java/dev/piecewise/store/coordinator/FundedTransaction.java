@@ -76,7 +76,7 @@ final class FundedTransaction implements CommandHandler {
     }
     awaiting = !funded && shortKeys.contains(debit.key());
     return awaiting
-        ? new RoundRequest.Funds(debit)
+        ? new RoundRequest.Funds(debit, commit.claim().orElseThrow().id())
         : new RoundRequest.Commit(commit.claim(), commit.ops(), debitIndex);
   }
 

@@ -390,7 +390,7 @@ final class RequestScheduler {
     runningRequest.roundTicks++;
     if (runningRequest.roundTicks >= SLOW_READ_TICKS + 2 * admission.delayTicks()) {
       admission.releaseIfRead(runningRequest.open);
-      if (runningRequest.shardRound instanceof ShardRound.Query(_, _, Shard.AwaitFunds _)) {
+      if (runningRequest.shardRound instanceof FundsRound) {
         // It waits for other clients' credits, which must not wait for its permits.
         admission.release(runningRequest.open);
       }

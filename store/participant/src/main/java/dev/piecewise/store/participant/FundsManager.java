@@ -20,20 +20,24 @@ final class FundsManager {
 
   private final LockManager lockManager;
   private final ShardAdmission shardAdmission;
+  private final FundsPlaces places;
   private final int waitersPerKey;
 
   /** The reads that have money reserved. They stay admitted, and so keep their rows cached. */
   private final Map<AttemptId, PendingRequest> reservations = new LinkedHashMap<>();
 
   FundsManager(
-      LockManager lockManager, ShardAdmission shardAdmission, ParticipantSettings.Limits limits) {
+      LockManager lockManager, ShardAdmission shardAdmission, ParticipantSettings participantSettings) {
     this.lockManager = lockManager;
     this.shardAdmission = shardAdmission;
-    waitersPerKey = limits.waitersPerKey();
+    // For as long as a coordinator is trusted to go on with its attempt.
+    places = new FundsPlaces(participantSettings.patience().beforeResolving());
+    waitersPerKey = participantSettings.limits().waitersPerKey();
   }
 
+  /** Whether it keeps money or a place, which only patrols may end. */
   boolean hasReservations() {
-    return !reservations.isEmpty();
+    return !reservations.isEmpty() || !places.isEmpty();
   }
 
   /** How many debits await funds on rows that have money reserved. */
@@ -70,7 +74,12 @@ final class FundsManager {
     return fallsShort;
   }
 
-  /** Whether a read that awaits funds has to queue. If not, it is ready for {@link #reserve}. */
+  /** A decline is true for every copy, and keeps no money from anyone. */
+  FundsPlaces.Found placeOf(PendingRequest read) {
+    return isDeclined(read) ? FundsPlaces.Found.OWN : places.find(read);
+  }
+
+  /** Whether a read that awaits funds has to queue. If not, it is ready for {@link #tryToReserve}. */
   boolean mustWait(PendingRequest read) {
     CachedRow row = read.needs[0].cached;
     long ahead = row.lock == null || row.lock.funds == null ? 0 : row.lock.funds.waitingDelta();
@@ -83,6 +92,7 @@ final class FundsManager {
     if (queueOf(row).waiters.size() >= waitersPerKey) {
       return false;
     }
+    places.enterQueue(read);
     queueOf(row).enqueue(read);
     lockManager.markChanged(row);
     return true;
@@ -91,6 +101,7 @@ final class FundsManager {
   void dequeue(PendingRequest read) {
     CachedRow row = read.needs[0].cached;
     row.lock.funds.dequeue(read);
+    places.leaveQueue(read);
     lockManager.markChanged(row);
   }
 
@@ -102,14 +113,31 @@ final class FundsManager {
         && (row.lock == null ? row.number() < least : row.lock.isSurelyBelow(row.number(), least));
   }
 
-  /** Keeps the money for a debit whose wait is over, and finishes its read in due course. */
-  void reserve(PendingRequest read) {
+  /**
+   * Ends the wait of a debit. Returns false if it is declined. Otherwise this keeps its money, and
+   * finishes its read in due course.
+   */
+  boolean tryToReserve(PendingRequest read) {
+    places.noteAnswer(read);
+    if (isDeclined(read)) {
+      return false;
+    }
     CachedRow row = read.needs[0].cached;
     FundsQueue queue = queueOf(row);
     release(row, read.rank.age());
     queue.reserve(read);
     read.patrols = 0;
     reservations.put(read.attemptId, read);
+    return true;
+  }
+
+  /** No attempt will come for the money of this read, if it has any. */
+  void abandon(AttemptId attemptId) {
+    PendingRequest read = reservations.isEmpty() ? null : reservations.get(attemptId);
+    if (read != null) {
+      places.giveUp(read);
+      release(read.needs[0].cached, read.rank.age());
+    }
   }
 
   /** {@code grant} is given each waiter whose wait is over, and must dequeue it. */
@@ -130,6 +158,7 @@ final class FundsManager {
 
   void patrol() {
     if (hasReservations()) {
+      places.patrol();
       for (PendingRequest read : List.copyOf(reservations.values())) {
         if (++read.patrols >= PATROLS_RESERVED) {
           release(read.needs[0].cached, read.rank.age());

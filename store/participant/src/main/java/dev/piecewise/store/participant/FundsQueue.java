@@ -70,9 +70,12 @@ final class FundsQueue {
    * younger than all that the drain waits for, so two drains never wait for each other.
    */
   Rank barrier(RowLock lock) {
-    return drainsUpTo != null && !waiters.isEmpty() && lock.mayDrainFor(first())
-        ? drainsUpTo.orYounger(lock.youngestTold)
-        : null;
+    if (drainsUpTo == null || waiters.isEmpty() || !lock.mayDrainFor(first())) {
+      return null;
+    }
+    Rank barrier = drainsUpTo.orYounger(lock.youngestTold);
+    // A debit that waits for the lock has money promised, and waits for the older holders.
+    return lock.waiters == null ? barrier : barrier.orYounger(lock.waiters.youngestDebit());
   }
 
   void endDrain() {

@@ -67,6 +67,11 @@ final class LockQueue {
     return debits.isEmpty() ? null : debits.firstEntry().getValue();
   }
 
+  /** {@link Rank#OLDEST} if none waits. */
+  Rank youngestDebit() {
+    return debits.isEmpty() ? Rank.OLDEST : debits.lastKey();
+  }
+
   /** The next in the lane of a need, which may have left it; or null. */
   LockRequest after(LockRequest need) {
     Map.Entry<Rank, LockRequest> next = laneOf(need).higherEntry(need.request.rank);

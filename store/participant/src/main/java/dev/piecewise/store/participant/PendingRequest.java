@@ -79,6 +79,9 @@ final class PendingRequest implements RowTask {
   /** Null unless it is a read that {@linkplain Shard.AwaitFunds awaits funds} for this. */
   LockRequest debit;
 
+  /** Null unless it has that debit. See {@link Shard.AwaitFunds#id}. */
+  Bytes fundsId;
+
   /**
    * The {@link DeferredVoteReplies}'. From its vote until that is sent: what, and after which
    * write.
@@ -176,6 +179,7 @@ final class PendingRequest implements RowTask {
     LockRequest need = ops.size() == 1 ? LockRequest.of(ops.getFirst(), true) : null;
     if (read.isLockFreeRead() && need != null && need.isDebit()) {
       read.debit = need;
+      read.fundsId = funds.id();
       read.rank = new Rank(funds.age(), true, read.attemptId);
     }
     return read;

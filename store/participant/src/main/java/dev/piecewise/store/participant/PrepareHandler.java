@@ -63,7 +63,7 @@ final class PrepareHandler {
     this.slotOwnership = slotOwnership;
     this.keyspace = keyspace;
     this.lockManager = lockManager;
-    fundsManager = new FundsManager(lockManager, shardAdmission, participantSettings.limits());
+    fundsManager = new FundsManager(lockManager, shardAdmission, participantSettings);
     this.deferredVoteReplies = deferredVoteReplies;
     this.shardAdmission = shardAdmission;
     this.expansionThrottle = expansionThrottle;
@@ -103,7 +103,7 @@ final class PrepareHandler {
   /** Takes a request whose rows have come. One answer does for the copies that came meanwhile. */
   void consider(PendingRequest pendingRequest, Context context) {
     boolean wanted =
-        expected.remove(pendingRequest.attemptId) && !waiting.containsKey(pendingRequest.attemptId);
+        expected.remove(pendingRequest.attemptId) && !isAnsweredInTurn(pendingRequest.attemptId);
     if (wanted && isStray(pendingRequest)) {
       turnAway(pendingRequest, context);
     } else if (!wanted || answeredFromRecord(pendingRequest, context)) {
@@ -134,8 +134,20 @@ final class PrepareHandler {
     }
   }
 
+  /** Whether it waits for keys or money, or its vote is held back. It is slow, not stalled. */
+  private boolean isAnsweredInTurn(AttemptId attemptId) {
+    return waiting.containsKey(attemptId) || preparedTransactions.holdsBack(attemptId);
+  }
+
   private void awaitFunds(PendingRequest read, Context context) {
-    if (!fundsManager.mustWait(read)) {
+    FundsPlaces.Found place = fundsManager.placeOf(read);
+    if (place == FundsPlaces.Found.ANSWERED) {
+      shardAdmission.finish(read);
+    } else if (place == FundsPlaces.Found.TAKEN) {
+      context.mark("refused a copy of a debit");
+      advise(read, Vote.Refused.CONFLICT, context);
+      shardAdmission.finish(read);
+    } else if (!fundsManager.mustWait(read)) {
       vote(read, context);
     } else if (fundsManager.enqueue(read)) {
       context.mark("waited for funds");
@@ -143,6 +155,13 @@ final class PrepareHandler {
     } else {
       refuse(read, Vote.Refused.BUSY, context);
     }
+  }
+
+  /** A refusal of a read says nothing about the data, so it need not wait for anything. */
+  private void advise(PendingRequest read, Vote.Refused advice, Context context) {
+    context.send(
+        read.client,
+        new Shard.Voted(read.attemptId, read.slot, advice, writePipeline.committedPosition()));
   }
 
   /** Tells the vote on an attempt, after refusing it if there was none. */
@@ -153,8 +172,9 @@ final class PrepareHandler {
       rowCache.leave(challenge);
       return;
     }
-    if (waiting.containsKey(attemptId) && !challenge.insists()) {
-      // It is slow, not stalled. Refusing it would only add its retry to the queue it is in.
+    if (!challenge.insists() && isAnsweredInTurn(attemptId)) {
+      // A refusal would only add its retry to the queue, and a told vote would pass a drain.
+      context.mark("left a question unanswered");
       rowCache.leave(challenge);
       return;
     }
@@ -191,6 +211,7 @@ final class PrepareHandler {
   /** An attempt that is decided has no more use for a vote. */
   void abandon(AttemptId attemptId) {
     expected.remove(attemptId);
+    fundsManager.abandon(attemptId);
     if (waiting.containsKey(attemptId)) {
       shardAdmission.finish(stopWaiting(attemptId));
     }
@@ -299,17 +320,9 @@ final class PrepareHandler {
       }
       return;
     }
-    if (pendingRequest.debit != null && !FundsManager.isDeclined(pendingRequest)) {
+    if (pendingRequest.debit != null && fundsManager.tryToReserve(pendingRequest)) {
       context.mark("reserved funds");
-      fundsManager.reserve(pendingRequest);
-      // A refusal says nothing about the data, so it need not wait for anything.
-      context.send(
-          pendingRequest.client,
-          new Shard.Voted(
-              pendingRequest.attemptId,
-              pendingRequest.slot,
-              Vote.Refused.FUNDS_RESERVED,
-              writePipeline.committedPosition()));
+      advise(pendingRequest, Vote.Refused.FUNDS_RESERVED, context);
       return;
     }
     if (uncertainOutcomes.holdsBack(pendingRequest.subtransaction)

@@ -423,6 +423,12 @@ final class PreparedTransactions {
     }
   }
 
+  /** Whether the vote on an attempt is logged, and {@link DeferredVoteReplies} holds it back. */
+  boolean holdsBack(AttemptId attemptId) {
+    Holder holder = holders.get(attemptId);
+    return holder != null && holder.pendingRequest.heldBackIn != null;
+  }
+
   /** Someone is about to be told the vote on an attempt, which may hold keys here. */
   void disclose(AttemptId attemptId, Context context) {
     Holder holder = holders.get(attemptId);
@@ -475,7 +481,9 @@ final class PreparedTransactions {
     var awaited = new TreeSet<Integer>();
     for (Holder holder : holders.values()) {
       lockManager.patrol(holder.pendingRequest);
-      if (--holder.patrolsLeft <= 0) {
+      // Its coordinator cannot decide it yet. To find the decision out would pass the drain too.
+      boolean isHeldBack = holder.pendingRequest.heldBackIn != null;
+      if (!isHeldBack && --holder.patrolsLeft <= 0) {
         askInTurn(holder, context);
       } else if (holder.gap == 0 && slotOwnership.patienceFactor() == 1) {
         // Among many coordinators, the pings would outnumber the votes.

@@ -117,8 +117,14 @@ public final class Shard {
    * anywhere while it waits. A decline is as true as any read. A yes or {@link
    * Vote.Refused#FUNDS_RESERVED} means that the attempt should begin now. The money is kept for
    * that age.
+   *
+   * <p>An id has one place among the debits. {@link Vote.Refused#CONFLICT} means that another copy
+   * of the transaction has that, or has just had it, so the sender should look the id up. A sender
+   * that stops waiting aborts the read with a {@link Decide}, or the money would be kept for nobody.
+   *
+   * @param id the client's
    */
-  public record AwaitFunds(Read debit, TransactionAge age) implements Request {}
+  public record AwaitFunds(Read debit, TransactionAge age, Bytes id) implements Request {}
 
   /**
    * Looks an id up, for a coordinator that thinks that the claim's deadline has passed. If the

@@ -26,6 +26,7 @@ public final class DecisionValidityMonitor implements Monitor {
   private final Map<AttemptId, Shard.Prepare> attempts = new HashMap<>();
 
   private final Set<AttemptId> writing = new HashSet<>();
+  private final Set<AttemptId> awaitingFunds = new HashSet<>();
   private final Map<PartName, VoteKind> heard = new HashMap<>();
 
   /** That of the first copy of each vote that was heard. */
@@ -41,6 +42,11 @@ public final class DecisionValidityMonitor implements Monitor {
       if (prepare.part().mayWrite()) {
         writing.add(prepare.attempt());
       }
+    } else if (event instanceof Event.Sent(_, Shard.AwaitFunds funds, _)) {
+      awaitingFunds.add(funds.debit().attempt());
+    } else if (event instanceof Event.Sent(_, Shard.Decide decide, _)
+        && awaitingFunds.contains(decide.attempt())) {
+      Require.that(!decide.commit(), "a wait for funds is only ever aborted");
     } else if (event instanceof Event.Delivered(_, Shard.Voted voted)) {
       heard.put(new PartName(voted.attempt(), voted.slot()), VoteKind.of(voted.vote()));
       positions.putIfAbsent(new PartName(voted.attempt(), voted.slot()), voted.position());

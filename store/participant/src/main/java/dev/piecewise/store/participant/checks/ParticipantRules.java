@@ -19,6 +19,7 @@ final class ParticipantRules implements StepRules {
 
   private AnswerRules answers;
   private WriteRules writes;
+  private QueueRules queues;
 
   private boolean forced;
 
@@ -38,10 +39,12 @@ final class ParticipantRules implements StepRules {
       rows = new KnownRows();
       answers = new AnswerRules(leadership.start().position(), rows);
       writes = new WriteRules(leadership.start(), rows, evidence);
+      queues = new QueueRules();
     } else if (input instanceof Table.BecameFollower) {
       rows = null;
       answers = null;
       writes = null;
+      queues = null;
     }
     if (rows == null) {
       step.forEachSent(
@@ -59,6 +62,7 @@ final class ParticipantRules implements StepRules {
     Participant participant = step.machine(Participant.class);
     rows.note(input);
     answers.note(input);
+    queues.note(input);
     writes.note(input, participant.servedSlots());
     step.forEachSent(
         (_, message) -> {
@@ -66,6 +70,7 @@ final class ParticipantRules implements StepRules {
             writes.check(step, write);
           }
           answers.check(step, message);
+          queues.check(step, message);
         });
     if (!step.willBeReminded()) {
       Participant.Status status = participant.status();

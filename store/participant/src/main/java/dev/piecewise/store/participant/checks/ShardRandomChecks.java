@@ -239,6 +239,7 @@ final class ShardRandomChecks {
         .refinementBesideReal(
             "participant.refines-shard.funds", ShardWorkloads.AWAITED_FUNDS, MEASURED)
         .reachesMark("waited for funds", "reserved funds", "refused a debit that lacks funds")
+        .reachesMark("refused a copy of a debit")
         .search(Search.deep(Bounds.standard().timers(3).mishaps(1).duplicates(1), 600, 300));
   }
 
@@ -249,7 +250,7 @@ final class ShardRandomChecks {
         .patience(10_000)
         .finishes("every request is answered", ShardRandomChecks::isAnswered)
         .finishes("no key stays locked", ShardStates::noKeyIsLocked)
-        .reachesMark("waited for funds", "reserved funds")
+        .reachesMark("waited for funds", "reserved funds", "refused a copy of a debit")
         .drawingSettings()
         .search(Search.deep(STORMY.timers(12).mishaps(2), 400, 300));
   }

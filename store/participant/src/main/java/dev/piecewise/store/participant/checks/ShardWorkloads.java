@@ -155,17 +155,21 @@ final class ShardWorkloads {
               Subtransaction.of(new Op.Get(THERE))),
           readVersion(HERE));
 
-  /** Two shards: credits crowd a key, while debits that need some or all of them wait for funds. */
+  /**
+   * Two shards: credits crowd a key, while debits that need some or all of them wait for funds. One
+   * of those has a copy.
+   */
   static final List<ShardWorkItem> AWAITED_FUNDS =
       List.of(
           transfer(0, 0, THERE, HERE, 1),
           transfer(0, 1, HERE, THERE, 1),
           transfer(0, 6, THERE, HERE, 1),
-          new ShardWorkItem.AwaitFunds(2, Subtransaction.of(debit(HERE, 2))),
+          new ShardWorkItem.AwaitFunds("first", 2, Subtransaction.of(debit(HERE, 2))),
           awaitingFunds(
               2, Subtransaction.of(debit(HERE, 2)), Subtransaction.of(new Op.Add(THERE, 2))),
-          new ShardWorkItem.AwaitFunds(3, Subtransaction.of(debit(HERE, 3))),
-          new ShardWorkItem.AwaitFunds(4, Subtransaction.of(debit(HERE, 9))),
+          new ShardWorkItem.AwaitFunds("second", 3, Subtransaction.of(debit(HERE, 3))),
+          new ShardWorkItem.AwaitFunds("third", 4, Subtransaction.of(debit(HERE, 9))),
+          new ShardWorkItem.AwaitFunds("first", 7, Subtransaction.of(debit(HERE, 2))),
           awaitingFunds(
               5, Subtransaction.of(new Op.Add(THERE, 3)), Subtransaction.of(debit(HERE, 3))),
           readVersion(HERE));

@@ -76,7 +76,7 @@ final class OpenQueries {
     AttemptId latest = justTook.isEmpty() ? null : justTook.remove(replica);
     switch (recordedStep.message()) {
       case Shard.Read read -> took(nameOf(read), read.part().slot(), read.client(), replica);
-      case Shard.AwaitFunds(var read, _) -> took(read.attempt(), read.client(), replica);
+      case Shard.AwaitFunds(var read, _, _) -> took(read.attempt(), read.client(), replica);
       case Shard.JointRead(var read, _) ->
           took(
               ShardModel.jointReadName(read.attempt(), read.part().slot()), read.client(), replica);

@@ -211,6 +211,8 @@ final class ShardGuide implements Guide<ShardModel> {
             switch (answer.vote()) {
               case Vote.Refused.BUSY ->
                   ModelAction.of("be too busy for " + read, read).choosing(shard);
+              case Vote.Refused.CONFLICT ->
+                  ModelAction.of("take " + read + " for a copy", read).choosing(shard);
               case Vote.Refused.FUNDS_RESERVED ->
                   ModelAction.of("reserve funds for " + read, read).choosing(shard);
               default ->

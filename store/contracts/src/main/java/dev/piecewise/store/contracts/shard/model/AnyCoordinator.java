@@ -147,6 +147,11 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
         if (prepare.slots().size() > 1 && call.decisions < habits.copies() && isDecided(call)) {
           actions.may("decide " + call.name(), context -> decide(call, context));
         }
+      } else if (call.routed.request() instanceof Shard.AwaitFunds
+          && habits.withdraws()
+          && call.requests > 0
+          && !call.answered) {
+        actions.may("stop waiting for " + call.name(), context -> stopWaiting(call, context));
       }
     }
   }
@@ -159,6 +164,11 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   private void withdraw(Call call, Shard.Prepare prepare, Context context) {
     call.withdrawn = true;
     send(call, new Shard.Withdraw(call.attemptId, call.routed.slot(), prepare.client()), context);
+  }
+
+  private void stopWaiting(Call call, Context context) {
+    call.answered = true;
+    send(call, new Shard.Decide(call.attemptId, false, List.of()), context);
   }
 
   private void decide(Call call, Context context) {

@@ -162,6 +162,9 @@ final class ModelQueries {
       actions.may(
           "reserve funds for " + name,
           it -> answer(name, voted.apply(Vote.Refused.FUNDS_RESERVED, it), it));
+      actions.mishap(
+          "take " + name + " for a copy",
+          it -> answer(name, voted.apply(Vote.Refused.CONFLICT, it), it));
     }
   }
 

@@ -283,7 +283,7 @@ public final class ShardModel implements SharedModel<Object> {
           decide(modelVote, commit);
         }
       }
-      case Shard.AwaitFunds(var debit, _) -> {
+      case Shard.AwaitFunds(var debit, _, _) -> {
         take(debit, modelShard, node);
         modelQueries.letAwaitFunds(debit.attempt());
       }

@@ -61,12 +61,12 @@ public sealed interface ShardWorkItem
     }
   }
 
-  record AwaitFunds(long age, Subtransaction debit) implements ShardWorkItem {
+  record AwaitFunds(String id, long age, Subtransaction debit) implements ShardWorkItem {
     @Override
     public List<Routed> requests(AttemptId attemptId, Ref<Shard.Reply> client) {
       var read = new Shard.Read(attemptId, debit, client);
-      return List.of(
-          new Routed(debit.slot(), new Shard.AwaitFunds(read, new TransactionAge(age, 0))));
+      var request = new Shard.AwaitFunds(read, new TransactionAge(age, 0), Bytes.of(id));
+      return List.of(new Routed(debit.slot(), request));
     }
   }
 

@@ -27,7 +27,7 @@ public final class VoteAgreementMonitor implements Monitor {
     switch (event) {
       case Event.Delivered(var _, Shard.Read read) -> reads.add(read.attempt());
       case Event.Delivered(var _, Shard.JointRead(var read, _)) -> reads.add(read.attempt());
-      case Event.Delivered(var _, Shard.AwaitFunds(var read, _)) -> reads.add(read.attempt());
+      case Event.Delivered(var _, Shard.AwaitFunds(var read, _, _)) -> reads.add(read.attempt());
       case Event.Delivered(var _, Shard.Expire(var lookup)) -> reads.add(lookup.attempt());
       case Event.Sent(var _, Shard.Voted(var attemptId, int slot, var vote, _), var _)
           when !reads.contains(attemptId) -> {
