@@ -51,6 +51,38 @@ class FundedTransactionTest {
     assertThat(rig.sent(Shard.Prepare.class).getLast().mayAwaitFunds()).isFalse();
   }
 
+  @Test
+  void aDebitThatIsGivenUpLeavesTheQueue() {
+    run(DEBIT, new Op.Add(OTHER, 5));
+    vote(Vote.Refused.LACKS_FUNDS);
+    Shard.Read wait = rig.sent(Shard.AwaitFunds.class).getLast().debit();
+    rig.pass(2_000);
+    assertThat(rig.answers).containsExactly(new CommandResult.TryAgain());
+    assertThat(rig.sent(Shard.Decide.class))
+        .contains(new Shard.Decide(wait.attempt(), false, List.of()));
+  }
+
+  @Test
+  void aDebitThatIsToldToGoAheadKeepsItsMoney() {
+    run(DEBIT, new Op.Add(OTHER, 5));
+    vote(Vote.Refused.LACKS_FUNDS);
+    answerTheWait(Vote.Refused.FUNDS_RESERVED);
+    assertThat(rig.sent(Shard.Decide.class))
+        .extracting(Shard.Decide::attempt)
+        .doesNotContain(rig.sent(Shard.AwaitFunds.class).getLast().debit().attempt());
+  }
+
+  @Test
+  void aCopyWhosePlaceIsTakenLooksForItsTwin() {
+    run(DEBIT, new Op.Add(OTHER, 5));
+    Bytes id = rig.sent(Shard.Prepare.class).getFirst().part().claim().orElseThrow().id();
+    vote(Vote.Refused.LACKS_FUNDS);
+    assertThat(rig.sent(Shard.AwaitFunds.class).getLast().id()).isEqualTo(id);
+    answerTheWait(Vote.Refused.CONFLICT);
+    assertThat(rig.sent(Shard.Read.class).getLast().part().claim().orElseThrow().id())
+        .isEqualTo(id);
+  }
+
   private void run(Op... ops) {
     Bytes id = Bytes.of("{b}" + rig.sent.size());
     rig.ask(new Command.RunOnce(id, Command.RunOnce.NO_DEADLINE, List.of(ops)));

@@ -27,7 +27,9 @@ final class FundsManager {
   private final Map<AttemptId, PendingRequest> reservations = new LinkedHashMap<>();
 
   FundsManager(
-      LockManager lockManager, ShardAdmission shardAdmission, ParticipantSettings participantSettings) {
+      LockManager lockManager,
+      ShardAdmission shardAdmission,
+      ParticipantSettings participantSettings) {
     this.lockManager = lockManager;
     this.shardAdmission = shardAdmission;
     // For as long as a coordinator is trusted to go on with its attempt.
@@ -79,7 +81,9 @@ final class FundsManager {
     return isDeclined(read) ? FundsPlaces.Found.OWN : places.find(read);
   }
 
-  /** Whether a read that awaits funds has to queue. If not, it is ready for {@link #tryToReserve}. */
+  /**
+   * Whether a read that awaits funds has to queue. If not, it is ready for {@link #tryToReserve}.
+   */
   boolean mustWait(PendingRequest read) {
     CachedRow row = read.needs[0].cached;
     long ahead = row.lock == null || row.lock.funds == null ? 0 : row.lock.funds.waitingDelta();

@@ -120,7 +120,8 @@ public final class Shard {
    *
    * <p>An id has one place among the debits. {@link Vote.Refused#CONFLICT} means that another copy
    * of the transaction has that, or has just had it, so the sender should look the id up. A sender
-   * that stops waiting aborts the read with a {@link Decide}, or the money would be kept for nobody.
+   * that stops waiting aborts the read with a {@link Decide}, or the money would be kept for
+   * nobody.
    *
    * @param id the client's
    */

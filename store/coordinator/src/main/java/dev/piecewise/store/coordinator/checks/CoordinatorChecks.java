@@ -178,8 +178,13 @@ public final class CoordinatorChecks implements Suite {
             .search(Search.deep(LOOSE.crashes(1).timers(4).mishaps(2), 600, 400)),
         CoordinatorScenario.large(CoordinatorWorkload.shortOfFunds())
             .refinement("refines.funds")
-            .reachesMark(COMMITTED, DECLINED, "went on with a debit", "stopped waiting for funds")
+            .reachesMark(COMMITTED, DECLINED, "went on with a debit")
             .search(Search.deep(LOOSE.crashes(0).damagedDisks(0).timers(2).mishaps(2), 1500, 300)),
+        CoordinatorScenario.large(CoordinatorWorkload.shortOfFunds())
+            .with(CoordinatorPieces.RETRYING)
+            .refinement("refines.funds-given-up")
+            .reachesMark(COMMITTED, "stopped waiting for funds")
+            .search(Search.deep(LOOSE.crashes(0).damagedDisks(0).timers(4).mishaps(2), 1000, 200)),
         CoordinatorScenario.large(CoordinatorWorkload.ids())
             .forgetting()
             .refinement("refines.ids")
