@@ -55,6 +55,11 @@ final class DeferredVoteReplies {
     }
   }
 
+  /** Whether a row's reads or debits wait for older attempts, and this vote waits for them. */
+  boolean isHeldByADrain(PendingRequest holder) {
+    return holder.heldBackIn != null && !awaitingRecoveryPoints.containsKey(holder.rank);
+  }
+
   /** From now on reads wait for this holder, and its vote waits for none of them. */
   void disclose(PendingRequest holder, Context context) {
     if (!holder.replySent) {

@@ -64,7 +64,7 @@ final class LockManager {
     for (LockRequest need : request.needs) {
       if (need.mode() == LockRequest.Mode.WRITE
           && need.cached.lock != null
-          && need.cached.lock.addsOwed > 0) {
+          && need.cached.lock.isOwedToAdds()) {
         return request.spansShards();
       }
     }

@@ -202,6 +202,11 @@ public final class Participant implements Machine<Object> {
     return shardLeader != null && shardLeader.reservesFunds();
   }
 
+  /** Whether it may be holding votes back until it has heard from their other shards. */
+  public boolean expectsRecoveryPoints() {
+    return shardLeader != null && shardLeader.expectsRecoveryPoints();
+  }
+
   /** How many of its waiters are debits on a key whose money it keeps in that way. */
   public int waitersBehindReservations() {
     return shardLeader == null ? 0 : shardLeader.waitersBehindReservations();

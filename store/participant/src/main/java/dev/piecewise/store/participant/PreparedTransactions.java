@@ -423,10 +423,10 @@ final class PreparedTransactions {
     }
   }
 
-  /** Whether the vote on an attempt is logged, and {@link DeferredVoteReplies} holds it back. */
+  /** Whether the vote on an attempt is logged, and held back for a row's reads or debits. */
   boolean holdsBack(AttemptId attemptId) {
     Holder holder = holders.get(attemptId);
-    return holder != null && holder.pendingRequest.heldBackIn != null;
+    return holder != null && deferredVoteReplies.isHeldByADrain(holder.pendingRequest);
   }
 
   /** Someone is about to be told the vote on an attempt, which may hold keys here. */
@@ -482,8 +482,7 @@ final class PreparedTransactions {
     for (Holder holder : holders.values()) {
       lockManager.patrol(holder.pendingRequest);
       // Its coordinator cannot decide it yet. To find the decision out would pass the drain too.
-      boolean isHeldBack = holder.pendingRequest.heldBackIn != null;
-      if (!isHeldBack && --holder.patrolsLeft <= 0) {
+      if (!deferredVoteReplies.isHeldByADrain(holder.pendingRequest) && --holder.patrolsLeft <= 0) {
         askInTurn(holder, context);
       } else if (holder.gap == 0 && slotOwnership.patienceFactor() == 1) {
         // Among many coordinators, the pings would outnumber the votes.

@@ -64,6 +64,11 @@ final class RowLock {
     return (isHeld() && mode == LockRequest.Mode.WRITE) || (waiters != null && waiters.hasWrites());
   }
 
+  /** Whether adds are owed turns, and some are here to take them. None need ever come again. */
+  boolean isOwedToAdds() {
+    return addsOwed > 0 && (isHeldToAdd() || (waiters != null && waiters.adds() > 0));
+  }
+
   boolean hasQueue() {
     return waiters != null || reads != null || funds != null;
   }

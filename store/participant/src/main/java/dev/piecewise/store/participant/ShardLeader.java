@@ -295,6 +295,10 @@ final class ShardLeader {
     return prepareHandler.waitersBehindReservations();
   }
 
+  boolean expectsRecoveryPoints() {
+    return verifiedRecoveryPoints.mayDelayVotes();
+  }
+
   boolean reservesFunds() {
     return prepareHandler.reservesFunds();
   }

@@ -128,10 +128,14 @@ final class VerifiedRecoveryPoints {
    * would keep its keys locked here.
    */
   boolean delays(PendingRequest pendingRequest) {
-    return !expected.isEmpty()
+    return mayDelayVotes()
         && pendingRequest.slots.stream()
             .anyMatch(
                 slot -> expected.getOrDefault(slotOwnership.map().ownerOf(slot).shard(), 0) > 0);
+  }
+
+  boolean mayDelayVotes() {
+    return !expected.isEmpty();
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.TransactionAge;
 import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.participant.Participant;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -41,7 +42,9 @@ final class QueueRules {
           "money is reserved for one copy of an id at a time",
           voted);
     }
-    if (step.received() instanceof PeerShard.QueryVote question && !question.insists()) {
+    if (step.received() instanceof PeerShard.QueryVote question
+        && !question.insists()
+        && !step.machine(Participant.class).expectsRecoveryPoints()) {
       step.require(
           !voted.attempt().equals(question.attempt()),
           "a vote that is held back is told only to one who insists",
