@@ -294,6 +294,10 @@ final class ShardLeader {
     return prepareHandler.waitersBehindReservations();
   }
 
+  boolean expectsRecoveryPoints() {
+    return verifiedRecoveryPoints.mayDelayVotes();
+  }
+
   boolean reservesFunds() {
     return prepareHandler.reservesFunds();
   }
