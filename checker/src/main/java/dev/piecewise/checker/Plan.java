@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param whole the real pieces
  * @param assumptions the models that nothing discharges
+ * @param erasures the models whose {@code abstractionOf} is taken to hide nothing that matters
  * @param anySize why checks at one size speak for another, or null if sizes must match
  */
 public record Plan(
@@ -17,22 +18,35 @@ public record Plan(
     List<Piece> whole,
     List<Check> checks,
     List<Assumption> assumptions,
+    List<Assumption> erasures,
     String anySize) {
   /** A model that is taken on trust. */
   public record Assumption(Piece model, String why) {}
 
   public static Plan named(String name) {
     return new Plan(
-        name, "every assertion and monitor holds", List.of(), List.of(), List.of(), null);
+        name,
+        "every assertion and monitor holds",
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        null);
   }
 
   public Plan claiming(String what) {
-    return new Plan(name, what, whole, checks, assumptions, anySize);
+    return new Plan(name, what, whole, checks, assumptions, erasures, anySize);
   }
 
   public Plan about(Piece... pieces) {
     return new Plan(
-        name, claim, ImmutableLists.concat(whole, List.of(pieces)), checks, assumptions, anySize);
+        name,
+        claim,
+        ImmutableLists.concat(whole, List.of(pieces)),
+        checks,
+        assumptions,
+        erasures,
+        anySize);
   }
 
   public Plan by(Check... more) {
@@ -40,7 +54,8 @@ public record Plan(
   }
 
   public Plan by(List<Check> more) {
-    return new Plan(name, claim, whole, ImmutableLists.concat(checks, more), assumptions, anySize);
+    return new Plan(
+        name, claim, whole, ImmutableLists.concat(checks, more), assumptions, erasures, anySize);
   }
 
   /** Lets a driver take the place of whatever a check leaves out. The claim then rests on that. */
@@ -51,12 +66,28 @@ public record Plan(
         whole,
         checks,
         ImmutableLists.plus(assumptions, new Assumption(model, why)),
+        erasures,
+        anySize);
+  }
+
+  /**
+   * Lets a model that overrides {@code abstractionOf} stand in. Its neighbours are checked only
+   * against the values that it makes up, so the claim then rests on the real ones being no worse.
+   */
+  public Plan assumingErasureHarmless(Piece model, String why) {
+    return new Plan(
+        name,
+        claim,
+        whole,
+        checks,
+        assumptions,
+        ImmutableLists.plus(erasures, new Assumption(model, why)),
         anySize);
   }
 
   /** Lets pieces with one name and the same classes speak for each other, whatever their sizes. */
   public Plan atAnySize(String why) {
-    return new Plan(name, claim, whole, checks, assumptions, why);
+    return new Plan(name, claim, whole, checks, assumptions, erasures, why);
   }
 
   /**

@@ -4,23 +4,30 @@ import static dev.piecewise.checker.Fixtures.ALICE;
 import static dev.piecewise.checker.Fixtures.BOB;
 import static dev.piecewise.checker.Fixtures.OPTIONS;
 import static dev.piecewise.checker.Fixtures.alice;
+import static dev.piecewise.checker.Fixtures.bob;
 import static dev.piecewise.checker.Fixtures.violationOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.checker.Fixtures.Greeter;
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.checker.Violation.Kind;
 import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.ModelContext;
+import dev.piecewise.machine.Require;
 import dev.piecewise.machine.Spontaneous;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** What only the checker throws counts, whatever the code does with the exception. */
+/**
+ * A broken promise counts, and so does what only the checker throws, whatever the code does with
+ * the exception.
+ */
 class CaughtObjectionTest {
   static final class CatchesAll extends Idle {
     private final Consumer<Context> deed;
@@ -99,6 +106,45 @@ class CaughtObjectionTest {
           }
         };
     assertThat(kindOf(translating)).isEqualTo(Kind.COMPOSITION);
+  }
+
+  @Test
+  void aFailedAssertion() {
+    Violation violation = violationOf(catching(_ -> Require.that(false, "it is sold once")));
+    assertThat(violation.kind()).isEqualTo(Kind.ASSERTION);
+    assertThat(violation.promise()).isEqualTo("it is sold once");
+  }
+
+  private static boolean breaksQuietly() {
+    try {
+      Require.that(false, "nobody hears");
+    } catch (RuntimeException _) {
+      // That is the point.
+    }
+    return true;
+  }
+
+  @Test
+  void oneThatFailsInAMonitorOrAPredicate() {
+    Piece both = alice(() -> new Greeter(1)).and(bob(Idle::new));
+    for (Check check :
+        List.of(
+            Check.named("monitor").of(both.watchedBy("quiet", () -> _ -> breaksQuietly())),
+            Check.named("predicate").of(both).invariant("quiet", _ -> breaksQuietly()))) {
+      assertThat(violationOf(check, OPTIONS).promise()).contains("nobody hears");
+    }
+  }
+
+  static final class Prepared {
+    static final BrokenPromise FULL = new BrokenPromise("there is room");
+
+    private Prepared() {}
+  }
+
+  @Test
+  void butNotOneThatAnInitializerKeepsForLater() {
+    assertThat(catching(it -> it.mark(Prepared.FULL.getMessage())).run(OPTIONS).violation())
+        .isEmpty();
   }
 
   static final class OffersTwice extends Idle implements Spontaneous {

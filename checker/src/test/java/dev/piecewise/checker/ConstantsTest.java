@@ -69,6 +69,39 @@ class ConstantsTest {
         .isEqualTo("it is not the last");
   }
 
+  /** It keeps one of two objects that no static field leads to. */
+  static final class Keeper extends Idle {
+    List<?> kept;
+
+    Keeper(List<?> both) {
+      kept = both;
+    }
+
+    @Override
+    public void start(Context context) {
+      kept = List.of(context.choose(kept));
+    }
+  }
+
+  private static IntSupplier price(int cents) {
+    return () -> cents;
+  }
+
+  @Test
+  void norAreThoseWithObjectsFromTheFactory() {
+    for (int forbidden = 0; forbidden < 2; forbidden++) {
+      for (List<?> twins :
+          List.of(List.of(new Phase(), new Phase()), List.of(price(1), price(1)))) {
+        List<?> only = List.of(twins.get(forbidden));
+        Check check =
+            between(Idle::new, () -> new Keeper(twins))
+                .invariant(
+                    "it keeps the other", view -> !view.only(Keeper.class).kept.equals(only));
+        assertThat(violationOf(check, OPTIONS).promise()).isEqualTo("it keeps the other");
+      }
+    }
+  }
+
   static final class Renewer extends Idle {
     Phase phase;
 
@@ -114,6 +147,18 @@ class ConstantsTest {
   void aConstantThatWouldHaveToBeCopiedIsRefused() {
     assertThat(violationOf(between(() -> new Greeter(1), Biller::new), OPTIONS).detail())
         .contains("Biller.tariff holds a static Tariff");
+  }
+
+  private static final Tariff DEAR = new Tariff();
+
+  @Test
+  void aFactoryMayCaptureOneWhateverOtherChecksHaveRead() {
+    assertThat(between(() -> new Greeter(DEAR.prices[0]), Idle::new).run(OPTIONS).verdict())
+        .isEqualTo(Verdict.EXHAUSTED);
+    Tariff tariff = DEAR;
+    Check check = between(() -> new Greeter(tariff.prices[0]), Idle::new);
+    assertThat(check.run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+    assertThat(ObjectSnapshot.of(check.declaration())).isNotNull();
   }
 
   static final class Rate {

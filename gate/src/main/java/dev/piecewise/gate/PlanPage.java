@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  *
  * @param results what {@code check --json} prints
  * @param checks how each was declared, by its name
- * @param assumed why each model that nothing discharges is trusted
+ * @param assumed why each model that nothing discharges is trusted, and each erasure
  * @param claims of the plans that these checks make up
  */
 public record PlanPage(
@@ -59,6 +59,9 @@ public record PlanPage(
     var assumed = new TreeMap<String, String>();
     for (Plan plan : plans) {
       plan.assumptions().forEach(each -> assumed.put(each.model().name(), each.why()));
+      for (Plan.Assumption each : plan.erasures()) {
+        assumed.put("What " + each.model().name() + " erases is harmless:", each.why());
+      }
     }
     List<Claim> claims =
         plans.stream().map(plan -> new Claim(plan.name(), plan.claim(), plan.anySize())).toList();

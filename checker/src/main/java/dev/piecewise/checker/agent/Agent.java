@@ -113,6 +113,18 @@ public final class Agent {
         .filter(instrumentation::isModifiableClass);
   }
 
+  static boolean isInitialized(Class<?> type) {
+    try {
+      Class<?> unsafe = Class.forName("jdk.internal.misc.Unsafe");
+      return !(Boolean)
+          unsafe
+              .getMethod("shouldBeInitialized", Class.class)
+              .invoke(unsafe.getMethod("getUnsafe").invoke(null), type);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("this JVM cannot tell which classes are initialized", e);
+    }
+  }
+
   static void retransform(Stream<Class<?>> classes) {
     Class<?>[] all = classes.toArray(Class<?>[]::new);
     try {

@@ -17,6 +17,10 @@ enum CodeOrigin {
   USER;
 
   private static final String CHECKER_PACKAGES = "dev/piecewise/checker/";
+
+  /** Its only state serves the checker. */
+  private static final String BROKEN_PROMISE = "dev/piecewise/machine/BrokenPromise";
+
   private static final String[] LOGGERS = {
     "java/util/logging/",
     "org/slf4j/",
@@ -54,6 +58,8 @@ enum CodeOrigin {
       return LOGGING;
     } else if (loader == null || isInTheJdk(name)) {
       return JDK;
+    } else if (name.equals(BROKEN_PROMISE)) {
+      return CHECKER;
     } else if (name.startsWith(CHECKER_PACKAGES)
         && Objects.equals(locationOf(domain), CHECKER_LOCATION)) {
       // The checker's own tests are in its packages too.

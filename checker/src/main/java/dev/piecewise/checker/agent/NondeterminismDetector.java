@@ -101,6 +101,11 @@ public final class NondeterminismDetector {
         && thread.detector.state != State.OFF;
   }
 
+  /** Whether this thread works for a search. */
+  public static boolean isSearching() {
+    return Thread.currentThread() instanceof WatchedThread thread && thread.staticUses() != null;
+  }
+
   /** Runs code on a watched thread of its own, and throws what that throws. */
   public static <T> Watched<T> watch(Supplier<T> code) {
     Agent.install();

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Marks objects that have no field to spare, and does not keep them alive. Thread-safe. */
-final class WeakIdentitySet {
+public final class WeakIdentitySet {
   private static final class Key extends WeakReference<Object> {
     private final int hash;
 
@@ -31,7 +31,7 @@ final class WeakIdentitySet {
   private final Set<Key> keys = ConcurrentHashMap.newKeySet();
   private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
 
-  void add(Object object) {
+  public void add(Object object) {
     for (Reference<?> gone; (gone = collected.poll()) != null; ) {
       keys.remove((Key) gone);
     }
@@ -42,7 +42,7 @@ final class WeakIdentitySet {
     keys.remove(new Key(object, null));
   }
 
-  boolean contains(Object object) {
+  public boolean contains(Object object) {
     return !keys.isEmpty() && keys.contains(new Key(object, null));
   }
 }

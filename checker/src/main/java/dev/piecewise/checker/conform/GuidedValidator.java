@@ -1,9 +1,7 @@
 package dev.piecewise.checker.conform;
 
 import dev.piecewise.checker.conform.ModelStepContext.Letter;
-import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.SharedModel;
-import dev.piecewise.machine.UnexpectedInput;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -72,7 +70,8 @@ public final class GuidedValidator<M extends SharedModel<?>> implements TraceVal
 
   private void catchUp() {
     while (!ahead.isEmpty() && guide.isReadyFor(ahead.getFirst())) {
-      new Turn(ahead.removeFirst()).run();
+      RecordedStep next = ahead.removeFirst();
+      ConformanceViolation.onBrokenPromise(next, new Turn(next)::run);
     }
   }
 
@@ -86,23 +85,15 @@ public final class GuidedValidator<M extends SharedModel<?>> implements TraceVal
     }
 
     void run() {
-      try {
-        if (boundary.shows(recordedStep)) {
-          CrashRule.Effect effect = crashRule.next(recordedStep);
-          if (effect == CrashRule.Effect.NO_CRASH) {
-            abstracted().ifPresent(this::match);
-          } else {
-            effect.apply(recordedStep, model, expectedSends);
-          }
+      if (boundary.shows(recordedStep)) {
+        CrashRule.Effect effect = crashRule.next(recordedStep);
+        if (effect == CrashRule.Effect.NO_CRASH) {
+          abstracted().ifPresent(this::match);
+        } else {
+          effect.apply(recordedStep, model, expectedSends);
         }
-        guide.notice(recordedStep, this);
-      } catch (UnexpectedInput rejection) {
-        throw new ConformanceViolation(
-            recordedStep, "The sender broke a promise: " + rejection.getMessage() + ".");
-      } catch (BrokenPromise broken) {
-        throw new ConformanceViolation(
-            recordedStep, "The model broke a promise: " + broken.getMessage() + ".");
       }
+      guide.notice(recordedStep, this);
     }
 
     private Optional<RecordedStep> abstracted() {
@@ -124,7 +115,7 @@ public final class GuidedValidator<M extends SharedModel<?>> implements TraceVal
         throw new ConformanceViolation(recordedStep, "Here the model sends " + due + ".");
       }
       if (recordedStep.kind() == RecordedStep.Kind.TOOK) {
-        expectedSends.add(recordedStep, deliver(abstracted));
+        expectedSends.add(recordedStep, deliver(recordedStep));
       }
       explained += recordedStep.message() == null ? 0 : 1;
     }
@@ -132,19 +123,8 @@ public final class GuidedValidator<M extends SharedModel<?>> implements TraceVal
     @SuppressWarnings("unchecked") // The boundary, not the model's type, says what it is sent.
     private List<Letter> deliver(RecordedStep taken) {
       var context = new ModelStepContext(taken.to(), _ -> 0);
-      ((SharedModel<Object>) model).receive(taken.message(), context);
-      return abstracted(context.sent);
-    }
-
-    private List<Letter> abstracted(List<Letter> sent) {
-      return sent.stream()
-          .flatMap(
-              it ->
-                  model
-                      .abstractionOf(it.message())
-                      .map(message -> new Letter(it.to(), message))
-                      .stream())
-          .toList();
+      context.run(it -> ((SharedModel<Object>) model).receive(taken.message(), it));
+      return context.sentAsSeenBy(model);
     }
 
     @Override
@@ -154,8 +134,10 @@ public final class GuidedValidator<M extends SharedModel<?>> implements TraceVal
 
     @Override
     public void redeliver(RecordedStep taken) {
-      // Any answers are as if lost on their way back.
-      deliver(taken);
+      if (model.abstractionOf(taken.message()).isPresent()) {
+        // Any answers are as if lost on their way back.
+        deliver(taken);
+      }
     }
 
     @Override
@@ -179,14 +161,14 @@ public final class GuidedValidator<M extends SharedModel<?>> implements TraceVal
           new ModelStepContext(
               recordedStep.machine(),
               new Told(modelAction, modelAction.choices().iterator(), recordedStep));
-      enabledActions.steps.get(place).accept(context);
+      context.run(enabledActions.steps.get(place));
       if (!context.sent.isEmpty()) {
         if (!maySend) {
           throw new ValidationInconclusive(
               "its guide took '" + modelAction.name() + "' for a hidden step");
         }
         maySend = false;
-        expectedSends.add(recordedStep, abstracted(context.sent));
+        expectedSends.add(recordedStep, context.sentAsSeenBy(model));
       }
       return true;
     }

@@ -8,6 +8,7 @@ import dev.piecewise.machine.SharedModel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The context of one step of a model, which may choose and send and do nothing else. */
@@ -38,10 +39,28 @@ final class ModelStepContext implements ModelContext {
 
   private final Chooser chooser;
   private Ref<?> self;
+  private RuntimeException objection;
 
   ModelStepContext(Ref<?> self, Chooser chooser) {
     this.self = self;
     this.chooser = chooser;
+  }
+
+  /** Takes the step. What this context throws into it counts, even if the model catches that. */
+  void run(Consumer<? super ModelStepContext> step) {
+    try {
+      step.accept(this);
+    } catch (RuntimeException thrown) {
+      throw objection == null ? thrown : objection;
+    }
+    if (objection != null) {
+      throw objection;
+    }
+  }
+
+  private RuntimeException objecting(RuntimeException thrown) {
+    objection = objection == null ? thrown : objection;
+    return thrown;
   }
 
   /** What it has sent, without what a model erases. */
@@ -71,7 +90,11 @@ final class ModelStepContext implements ModelContext {
 
   @Override
   public <T> T choose(List<T> options) {
-    return options.get(chooser.among(options));
+    try {
+      return options.get(chooser.among(options));
+    } catch (ConformanceViolation noSuchOption) {
+      throw objecting(noSuchOption);
+    }
   }
 
   @Override
@@ -140,7 +163,8 @@ final class ModelStepContext implements ModelContext {
     throw unsupported("reads a clock");
   }
 
-  private static ValidationInconclusive unsupported(String deed) {
-    return new ValidationInconclusive("a model that " + deed + " cannot follow a recording");
+  private RuntimeException unsupported(String deed) {
+    return objecting(
+        new ValidationInconclusive("a model that " + deed + " cannot follow a recording"));
   }
 }

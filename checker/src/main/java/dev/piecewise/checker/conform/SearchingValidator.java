@@ -2,9 +2,7 @@ package dev.piecewise.checker.conform;
 
 import dev.piecewise.checker.conform.ModelStepContext.Letter;
 import dev.piecewise.checker.value.ObjectSnapshot;
-import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.SharedModel;
-import dev.piecewise.machine.UnexpectedInput;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -75,15 +73,8 @@ public final class SearchingValidator implements TraceValidator {
     }
     var next = new LinkedHashSet<ObjectSnapshot>();
     var allowed = new TreeSet<String>();
-    try {
-      explore(abstracted.get(), effect, next, allowed);
-    } catch (UnexpectedInput rejection) {
-      throw new ConformanceViolation(
-          recordedStep, "The sender broke a promise: " + rejection.getMessage() + ".");
-    } catch (BrokenPromise broken) {
-      throw new ConformanceViolation(
-          recordedStep, "The model broke a promise: " + broken.getMessage() + ".");
-    }
+    ConformanceViolation.onBrokenPromise(
+        recordedStep, () -> explore(abstracted.get(), effect, next, allowed));
     if (next.isEmpty()) {
       throw new ConformanceViolation(
           recordedStep,
@@ -176,7 +167,7 @@ public final class SearchingValidator implements TraceValidator {
                   : recordedStep.machine(),
               options -> choose(options.size(), given, made, untried));
       var copy = (Candidate) state.thaw();
-      step.accept(copy.model(), context);
+      context.run(it -> step.accept(copy.model(), it));
       all.add(new Outcome(copy, context.sentAsSeenBy(freshModel)));
     }
     return all;

@@ -5,6 +5,7 @@ import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.ModelImplementation;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.agent.StaticObjects;
 import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.checker.plan.PieceIdentity;
@@ -71,13 +72,14 @@ final class ModelImplementations {
   }
 
   private Optional<Match> refined(Piece piece, int index) {
-    List<PieceIdentity> used = PieceIdentity.ofParts(piece, true);
+    var statics = new StaticObjects();
+    List<PieceIdentity> used = PieceIdentity.ofParts(piece, true, statics);
     for (Check check : refinements) {
       Piece model = check.model().orElseThrow();
       int to = index + model.composition().parts().size();
       if (to <= used.size()
           && model.composition().parts().getFirst().name().equals(used.get(index).name())
-          && used.subList(index, to).equals(PieceIdentity.ofParts(model, true))) {
+          && used.subList(index, to).equals(PieceIdentity.ofParts(model, true, statics))) {
         return Optional.of(new Match(index, to, check.subject(), List.of()));
       }
     }

@@ -18,6 +18,7 @@ import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.value.TraceText;
+import dev.piecewise.machine.BrokenPromise;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -219,18 +220,11 @@ final class Execution implements Run {
     SearchWorker.enter(libraryCheck.watch(this));
     NondeterminismDetector.begin(volatileReads);
     try {
-      if (driver == null) {
-        driver = libraryCheck.library.driver().apply(this);
-        view = new DriverView(driver, this);
-      }
-      sites.get(libraryAction.node).take(libraryAction, driver);
-      if (misuse != null) {
-        throw misuse;
-      }
-      judge();
-      if (violation == null && steps.size() >= sites.size()) {
-        sites.forEach(SimulatedNode::testRequests);
-      }
+      BrokenPromise.despiteCatching(
+          () -> {
+            takeAndJudge(libraryAction);
+            return null;
+          });
     } catch (CompositionError notTheLibrarys) {
       throw notTheLibrarys;
     } catch (OutOfMemoryError full) {
@@ -254,6 +248,21 @@ final class Execution implements Run {
     if (written) {
       var entry = new Trace.Entry(name, choices, Step.WHOLE, effects);
       steps.set(steps.size() - 1, new ExecutionStep(libraryAction, choices, entry));
+    }
+  }
+
+  private void takeAndJudge(LibraryAction libraryAction) {
+    if (driver == null) {
+      driver = libraryCheck.library.driver().apply(this);
+      view = new DriverView(driver, this);
+    }
+    sites.get(libraryAction.node).take(libraryAction, driver);
+    if (misuse != null) {
+      throw misuse;
+    }
+    judge();
+    if (violation == null && steps.size() >= sites.size()) {
+      sites.forEach(SimulatedNode::testRequests);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Verdict;
+import dev.piecewise.checker.agent.StaticObjects;
 import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.checker.value.CannotCopy;
@@ -35,8 +36,10 @@ import java.util.stream.Stream;
 public final class AssumeGuaranteeRules {
   private final Plan plan;
   private final boolean exact;
+  private final StaticObjects statics = new StaticObjects();
   private final Set<PieceIdentity> whole = new LinkedHashSet<>();
   private final Set<PieceIdentity> assumed = new HashSet<>();
+  private final Set<PieceIdentity> harmless = new HashSet<>();
   private final Map<PieceIdentity, List<Check>> discharges = new LinkedHashMap<>();
 
   /** Without this, each model would be traced again along every chain of checks beneath it. */
@@ -57,6 +60,7 @@ public final class AssumeGuaranteeRules {
     }
     plan.whole().forEach(piece -> whole.addAll(partsOf(piece)));
     plan.assumptions().forEach(assumption -> assumed.addAll(partsOf(assumption.model())));
+    plan.erasures().forEach(erasure -> harmless.addAll(partsOf(erasure.model())));
     for (Check check : plan.checks()) {
       check
           .model()
@@ -73,9 +77,14 @@ public final class AssumeGuaranteeRules {
     plan.checks().forEach(this::requireCoversWhole);
     plan.checks().forEach(this::requireModelsAsDischarged);
     requireEveryPieceChecked();
+    plan.checks().forEach(this::requireErasuresAssumed);
     AssumptionRules.requireSameFaults(plan);
     AssumptionRules.requireMonitorsChecked(
-        plan, this::partsOf, part -> standsFor(part, List.of()), this::showsWhatItStandsFor);
+        plan,
+        statics,
+        this::partsOf,
+        part -> standsFor(part, List.of()),
+        this::showsWhatItStandsFor);
     return this;
   }
 
@@ -97,9 +106,9 @@ public final class AssumeGuaranteeRules {
   }
 
   /** All that a check declares. A lambda is known by its class and by what it captures. */
-  private ObjectSnapshot pictureOf(Check check) {
+  private Object pictureOf(Check check) {
     try {
-      return ObjectSnapshot.of(check.declaration());
+      return ObjectSnapshot.identityOf(check::declaration, statics);
     } catch (CannotCopy e) {
       throw refusal(
           "its check %s cannot be compared with the one that a suite lists by that name. %s"
@@ -110,7 +119,9 @@ public final class AssumeGuaranteeRules {
   }
 
   private List<PieceIdentity> partsOf(Piece piece) {
-    return exact ? PieceIdentity.ofPartsExactly(piece) : PieceIdentity.ofParts(piece, false);
+    return exact
+        ? PieceIdentity.ofPartsExactly(piece, statics)
+        : PieceIdentity.ofParts(piece, false, statics);
   }
 
   private List<PieceIdentity> partsOf(Check check) {
@@ -197,8 +208,9 @@ public final class AssumeGuaranteeRules {
   private void requireNoSelfSupport(Check check) {
     for (Piece model : check.model().stream().toList()) {
       partsOf(model).forEach(part -> standsFor(part, List.of()));
-      for (PieceIdentity part : PieceIdentity.ofParts(model, true)) {
-        if (PieceIdentity.ofParts(check.surrounding(check.subject()), true).contains(part)) {
+      for (PieceIdentity part : PieceIdentity.ofParts(model, true, statics)) {
+        if (PieceIdentity.ofParts(check.surrounding(check.subject()), true, statics)
+            .contains(part)) {
           throw refusal(
               "the check %s assumes the model %s that it is to establish. Take it out of the"
                   + " neighbours",
@@ -261,6 +273,26 @@ public final class AssumeGuaranteeRules {
     return composition.scope().shows(part, face);
   }
 
+  /**
+   * Where a model erases something, its piece may send what the model never does. No check that has
+   * the model in the piece's place can tell what would follow.
+   */
+  private void requireErasuresAssumed(Check check) {
+    for (PieceIdentity part : partsOf(check)) {
+      for (Check source : discharges.getOrDefault(part, List.of())) {
+        Piece model = source.model().orElseThrow();
+        if (!harmless.contains(part) && abstracts(model)) {
+          throw refusal(
+              "the check %s uses the model %s, which overrides abstractionOf, so nothing there gets"
+                  + " what the real piece sends. Use the real piece, or a model that erases"
+                  + " nothing, or state with assumingErasureHarmless(...) why the model's values"
+                  + " are as good",
+              check.name(), model.name());
+        }
+      }
+    }
+  }
+
   private void requireEveryPieceChecked() {
     for (PieceIdentity piece : whole) {
       if (plan.checks().stream().noneMatch(check -> partsOf(check).contains(piece))) {
@@ -313,13 +345,10 @@ public final class AssumeGuaranteeRules {
     text.add("It rests on these assumptions and bounds:");
     plan.assumptions()
         .forEach(each -> text.add("  assumed: " + each.model().name() + " " + each.why()));
-    plan.checks().stream()
-        .flatMap(check -> check.model().stream())
-        .filter(AssumeGuaranteeRules::abstracts)
-        .map(Piece::name)
-        .distinct()
-        .map("  assumed: no neighbour of %s depends on what it erases from its outputs"::formatted)
-        .forEach(text::add);
+    for (Plan.Assumption each : plan.erasures()) {
+      text.add(
+          "  assumed: what %s erases is harmless: %s".formatted(each.model().name(), each.why()));
+    }
     if (!exact) {
       text.add("  assumed: what holds at the sizes checked holds at others: " + plan.anySize());
     }

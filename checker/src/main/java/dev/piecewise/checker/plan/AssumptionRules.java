@@ -3,8 +3,10 @@ package dev.piecewise.checker.plan;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Composition;
 import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.GroupedMonitor;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
+import dev.piecewise.checker.agent.StaticObjects;
 import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.checker.value.ObjectSnapshot;
 import dev.piecewise.machine.Interface;
@@ -62,14 +64,22 @@ final class AssumptionRules {
 
   /**
    * Each monitor of the whole must be in some check, watching the same pieces or their stand-ins,
-   * and seeing there everything that it sees in the whole. At any size, only its name can be
-   * compared. At no size does it count where it watches a part that shows other events.
+   * and seeing there everything that it sees in the whole. At any size it is known by its class,
+   * and not by its state. At no size does it count where it watches a part that shows other events.
    */
   static void requireMonitorsChecked(
       Plan plan,
+      StaticObjects statics,
       Function<Piece, List<PieceIdentity>> partsOf,
       Function<PieceIdentity, Set<PieceIdentity>> standsFor,
       Predicate<PieceIdentity> showsWhatItStandsFor) {
+    Function<Composition.Watch, Object> monitorOf =
+        watch ->
+            plan.anySize() == null
+                ? ObjectSnapshot.identityOf(watch.factory(), statics)
+                : GroupedMonitor.instancesOf(watch.factory().get()).stream()
+                    .map(Object::getClass)
+                    .collect(Collectors.toSet());
     Function<Piece, Stream<Post>> posts =
         piece ->
             piece.composition().watches().stream()
@@ -80,7 +90,7 @@ final class AssumptionRules {
                             .subList(watch.scope().from(), watch.scope().to())
                             .stream()
                             .allMatch(showsWhatItStandsFor))
-                .map(watch -> Post.of(piece, watch, partsOf, standsFor));
+                .map(watch -> Post.of(piece, watch, monitorOf.apply(watch), partsOf, standsFor));
     Set<Post> checked =
         plan.checks().stream()
             .map(check -> check.surrounding(check.subject()))
@@ -88,11 +98,7 @@ final class AssumptionRules {
             .collect(Collectors.toSet());
     plan.whole().stream()
         .flatMap(posts)
-        .filter(
-            post ->
-                plan.anySize() == null
-                    ? !checked.contains(post)
-                    : checked.stream().map(Post::name).noneMatch(post.name::equals))
+        .filter(post -> !checked.contains(post))
         .findFirst()
         .ifPresent(
             post -> {
@@ -144,10 +150,11 @@ final class AssumptionRules {
 
   /** A monitor, the real pieces that it watches, and the interfaces of theirs that it sees. */
   private record Post(
-      String name, ObjectSnapshot monitor, Set<PieceIdentity> pieces, Set<Interface<?>> faces) {
+      String name, Object monitor, Set<PieceIdentity> pieces, Set<Interface<?>> faces) {
     static Post of(
         Piece piece,
         Composition.Watch watch,
+        Object monitor,
         Function<Piece, List<PieceIdentity>> partsOf,
         Function<PieceIdentity, Set<PieceIdentity>> standsFor) {
       var pieces = new HashSet<PieceIdentity>();
@@ -165,7 +172,7 @@ final class AssumptionRules {
                     .filter(face -> watch.scope().shows(part, face))
                     .forEach(faces::add);
               });
-      return new Post(watch.name(), ObjectSnapshot.of(watch.factory().get()), pieces, faces);
+      return new Post(watch.name(), monitor, pieces, faces);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.piecewise.checker.plan;
 
 import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.agent.StaticObjects;
 import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.checker.value.ObjectSnapshot;
@@ -20,19 +21,20 @@ import java.util.stream.Collectors;
 public record PieceIdentity(
     String name, boolean model, Set<Object> code, Set<Object> size, Set<Object> factories) {
   /** Parts that are equal by this run alike, whatever machines are created in them. */
-  static List<PieceIdentity> ofPartsExactly(Piece piece) {
+  static List<PieceIdentity> ofPartsExactly(Piece piece, StaticObjects statics) {
     return piece.composition().parts().stream()
-        .map(part -> of(part, true).with(factoriesOf(part)))
+        .map(part -> of(part, true, statics).with(factoriesOf(part, statics)))
         .toList();
   }
 
-  public static List<PieceIdentity> ofParts(Piece piece, boolean withSize) {
+  public static List<PieceIdentity> ofParts(Piece piece, boolean withSize, StaticObjects statics) {
     return piece.composition().parts().stream()
-        .map(primitivePiece -> of(primitivePiece, withSize))
+        .map(primitivePiece -> of(primitivePiece, withSize, statics))
         .toList();
   }
 
-  private static PieceIdentity of(PrimitivePiece primitivePiece, boolean withSize) {
+  private static PieceIdentity of(
+      PrimitivePiece primitivePiece, boolean withSize, StaticObjects statics) {
     var code = new HashSet<>();
     var size = new HashSet<>();
     for (PrimitivePiece.Binding binding : primitivePiece.bindings()) {
@@ -52,7 +54,10 @@ public record PieceIdentity(
       code.add(List.of(Set.copyOf(binding.faces()), binding.factory().apply(example).getClass()));
       List<Ref<?>> sampled = own.isEmpty() ? List.of(example) : own;
       for (Ref<?> address : withSize ? sampled : List.<Ref<?>>of()) {
-        size.add(List.of(address, withConstants(binding.factory().apply(address))));
+        size.add(
+            List.of(
+                address,
+                ObjectSnapshot.identityOf(() -> binding.factory().apply(address), statics)));
       }
     }
     code.add(primitivePiece.links());
@@ -67,25 +72,20 @@ public record PieceIdentity(
   }
 
   /** A machine may be created under any name, so no sample of addresses tells two apart. */
-  private static Set<Object> factoriesOf(PrimitivePiece part) {
+  private static Set<Object> factoriesOf(PrimitivePiece part, StaticObjects statics) {
     return part.bindings().stream()
         .filter(binding -> binding.shared().isEmpty())
-        .map(binding -> List.of(binding.faces().getFirst(), pictureOf(binding.factory())))
+        .map(binding -> List.of(binding.faces().getFirst(), pictureOf(binding.factory(), statics)))
         .collect(Collectors.toSet());
   }
 
   /** Its class and what it captures. One that cannot be copied equals only itself. */
-  private static Object pictureOf(Object factory) {
+  private static Object pictureOf(Object factory, StaticObjects statics) {
     try {
-      return withConstants(factory);
+      return ObjectSnapshot.identityOf(() -> factory, statics);
     } catch (CannotCopy _) {
       return factory;
     }
-  }
-
-  private static Object withConstants(Object root) {
-    ObjectSnapshot picture = ObjectSnapshot.of(root);
-    return List.of(picture, picture.namesOfConstants());
   }
 
   @Override

@@ -125,7 +125,7 @@ public final class MachineState {
   }
 
   private static void requireUnshared(Object one, Object another, String piece) {
-    Class<?> shared = ObjectSnapshot.sharedPart(one, another);
+    Class<?> shared = ObjectSnapshot.noteSharedParts(one, another);
     if (shared != null) {
       throw new ViolationFound(
           Kind.NONDETERMINISM,

@@ -45,7 +45,7 @@ public final class Monitors {
       Monitor one, Monitor another, Composition.Watch watch, ClosedSystem closedSystem) {
     Class<?> shared =
         new UserCallback(() -> "a monitor", closedSystem::subjectName)
-            .unwatched(() -> ObjectSnapshot.sharedPart(one, another));
+            .unwatched(() -> ObjectSnapshot.noteSharedParts(one, another));
     if (shared != null) {
       throw new ViolationFound(
           Violation.Kind.NONDETERMINISM,

@@ -105,7 +105,7 @@ public final class StaticState implements StaticUses {
     for (Field field : fieldsOf(type)) {
       if (Modifier.isStatic(field.getModifiers()) && !field.isSynthetic()) {
         Object value = valueOf(field);
-        var contents = new ReachableContents(value);
+        var contents = new ReachableContents(value).asConstants();
         sights.put(field, new FirstSight(value, contents));
         further.addAll(contents.classesBehindHandles());
       }

@@ -6,11 +6,12 @@ import dev.piecewise.checker.View;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.agent.Finding;
 import dev.piecewise.checker.agent.NondeterminismDetector;
+import dev.piecewise.machine.BrokenPromise;
 import java.util.function.Supplier;
 
 /**
  * One call of a user's code: a handler, a factory, a predicate, a monitor or an offer. It may
- * throw, hang, rest on the JVM, or catch what the checker throws at it.
+ * throw, hang, rest on the JVM, or catch what the checker or its own assertions throw.
  */
 public final class UserCallback implements WatchedCall {
   private final Supplier<String> what;
@@ -104,7 +105,7 @@ public final class UserCallback implements WatchedCall {
   <T> T unwatched(Supplier<T> code) {
     T value;
     try {
-      value = code.get();
+      value = BrokenPromise.despiteCatching(code);
     } catch (RuntimeException | Error e) {
       throw failure(objection == null ? e : objection);
     }

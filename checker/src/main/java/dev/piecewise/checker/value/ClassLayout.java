@@ -1,6 +1,7 @@
 package dev.piecewise.checker.value;
 
 import dev.piecewise.checker.agent.Agent;
+import dev.piecewise.checker.agent.WeakIdentitySet;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
@@ -17,12 +18,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
@@ -116,8 +115,10 @@ final class ClassLayout {
   /** Whether it is a plain class whose fields are all final. */
   final boolean hasOnlyFinalFields;
 
-  /** Those of its objects that static fields are known to lead to. Replaced, and never changed. */
-  private volatile Set<Object> constants = Set.of();
+  /**
+   * Those of its objects that outlast a run: static fields lead to them, or factories share them.
+   */
+  final WeakIdentitySet constants = new WeakIdentitySet();
 
   /** Begins each of its objects in a snapshot, if it has fields. */
   final ObjectSnapshot.Open opening;
@@ -265,24 +266,17 @@ final class ClassLayout {
     };
   }
 
+  /** Whether a picture keeps the identity of those of its objects that cannot change. */
+  boolean mayBeShared() {
+    return kind == Kind.OBJECT || kind == Kind.LAMBDA;
+  }
+
   boolean isLikeARecord() {
     return !isMutable() && !equalsOnlyItself();
   }
 
   boolean equalsOnlyItself() {
     return equalsOf(type).getDeclaringClass() == Object.class;
-  }
-
-  synchronized void addConstants(List<Object> objects) {
-    Set<Object> all = Collections.newSetFromMap(new IdentityHashMap<>());
-    all.addAll(constants);
-    all.addAll(objects);
-    constants = all;
-  }
-
-  boolean isConstant(Object object) {
-    Set<Object> known = constants;
-    return !known.isEmpty() && known.contains(object);
   }
 
   /** The values of all its fields. */

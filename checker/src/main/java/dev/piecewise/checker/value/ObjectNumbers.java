@@ -2,6 +2,7 @@ package dev.piecewise.checker.value;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 
@@ -40,7 +41,7 @@ final class ObjectNumbers {
   List<Object> all() {
     var all = new ArrayList<>(Arrays.asList(listed).subList(0, size));
     if (others != null) {
-      all.addAll(others.keySet());
+      others.keySet().stream().sorted(Comparator.comparing(others::get)).forEach(all::add);
     }
     return all;
   }

@@ -1,11 +1,14 @@
 package dev.piecewise.checker.value;
 
-import java.lang.reflect.Field;
+import dev.piecewise.checker.agent.StaticObjects;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * An immutable picture of an object graph. Two graphs that no deterministic code could tell apart
@@ -55,8 +58,9 @@ public final class ObjectSnapshot {
   }
 
   /**
-   * Follows the parts of an object that can never change, which copies share with the original. Two
-   * such objects are as good as each other, unless code can compare one with a static field.
+   * Follows the parts of an object or lambda that can never change, which copies share with the
+   * original. Two such are as good as each other, unless one is a constant: code could then hold it
+   * elsewhere too, and compare.
    */
   record Shared(Object object) {
     @Override
@@ -71,7 +75,7 @@ public final class ObjectSnapshot {
     }
 
     private boolean isConstant() {
-      return ClassLayout.of(object).isConstant(object);
+      return ClassLayout.of(object).constants.contains(object);
     }
   }
 
@@ -94,15 +98,68 @@ public final class ObjectSnapshot {
     return new ObjectSnapshot(snapshotWriter.tokens.toArray(), snapshotWriter.hash);
   }
 
-  /** The class of some mutable object that both graphs hold, or null. */
-  public static Class<?> sharedPart(Object left, Object right) {
+  /**
+   * Takes two graphs from one factory. What they share and cannot change is a constant from now on.
+   *
+   * @return the class of some mutable object that they share, or null
+   */
+  public static Class<?> noteSharedParts(Object left, Object right) {
+    List<Object> shared = sharedParts(new SnapshotWriter(left), right);
+    List<ClassLayout> layouts = shared.stream().map(ClassLayout::of).toList();
+    if (layouts.stream().noneMatch(ClassLayout::isMutable)) {
+      shared.forEach(object -> ClassLayout.of(object).constants.add(object));
+    }
+    return layouts.stream()
+        .filter(ClassLayout::isMutable)
+        .<Class<?>>map(layout -> layout.type)
+        .min(Comparator.comparing(Class::getName))
+        .orElse(null);
+  }
+
+  private static List<Object> sharedParts(SnapshotWriter left, Object right) {
     ObjectNumbers theirs = new SnapshotWriter(right).seen;
-    return new SnapshotWriter(left)
-        .seen.all().stream()
-            .filter(object -> theirs.meet(object) >= 0 && ClassLayout.of(object).isMutable())
-            .map(Object::getClass)
-            .min(Comparator.comparing(Class::getName))
-            .orElse(null);
+    return left.seen.all().stream().filter(object -> theirs.meet(object) >= 0).toList();
+  }
+
+  /**
+   * What is equal for two factories if they make the same. Unlike a picture, it does not rest on
+   * what searches have noted: it tells apart just the objects that static fields lead to.
+   *
+   * @throws CannotCopy as {@link #of} does
+   */
+  public static Object identityOf(Supplier<?> factory, StaticObjects statics) {
+    Object root = factory.get();
+    var writer = new SnapshotWriter(root);
+    writer.requireFaithfulCopy();
+    writer.tokens.replaceAll(token -> token instanceof Shared ? null : token);
+    Set<Object> given = Collections.newSetFromMap(new IdentityHashMap<>());
+    sharedParts(writer, factory.get()).stream()
+        .filter(object -> ClassLayout.of(object).mayBeShared())
+        .filter(object -> ClassLayout.of(object).equalsOnlyItself())
+        .forEach(given::add);
+    if (root != null && ClassLayout.of(root).kind == ClassLayout.Kind.LAMBDA) {
+      given.remove(root); // It has no way to name itself.
+    }
+    return List.of(
+        new ObjectSnapshot(writer.tokens.toArray(), writer.hash),
+        writer.seen.all().stream()
+            .map(object -> new Given(given.contains(object) ? object : null, statics))
+            .toList());
+  }
+
+  /** An object that a factory did not make, or null in the place of one that it did. */
+  private record Given(Object object, StaticObjects statics) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Given that
+          && (Values.isSame(object, that.object)
+              || !(statics.contains(object) || statics.contains(that.object)));
+    }
+
+    @Override
+    public int hashCode() {
+      return 1;
+    }
   }
 
   /** Whether it has a hash set or map with more than one order. */
@@ -115,17 +172,6 @@ public final class ObjectSnapshot {
       }
     }
     return false;
-  }
-
-  /**
-   * For each object that copies share, the static fields of its own source file that hold it. These
-   * tell constants that look alike apart, whether or not a search has read them.
-   */
-  public List<Set<Field>> namesOfConstants() {
-    return Arrays.stream(tokens)
-        .filter(Shared.class::isInstance)
-        .map(token -> StaticFields.holding(((Shared) token).object()))
-        .toList();
   }
 
   /** A new graph like the one pictured. */

@@ -26,7 +26,6 @@ import java.util.Set;
 import java.util.TimeZone;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -105,7 +104,7 @@ public final class ReachableContents {
           holders.add(new Holder(object, List.of(copyOf(object))));
           continue;
         }
-        if (ClassLayout.of(object).kind == ClassLayout.Kind.OBJECT) {
+        if (ClassLayout.of(object).mayBeShared()) {
           plainObjects.add(object);
         }
         fillCaches(object);
@@ -236,9 +235,7 @@ public final class ReachableContents {
 
   /** Tells every {@link ObjectSnapshot} that a static field leads to these objects. */
   public ReachableContents asConstants() {
-    plainObjects.stream()
-        .collect(Collectors.groupingBy(ClassLayout::of))
-        .forEach(ClassLayout::addConstants);
+    plainObjects.forEach(object -> ClassLayout.of(object).constants.add(object));
     return this;
   }
 

@@ -176,8 +176,7 @@ final class SnapshotReader {
     int index = seen.size();
     seen.add(open);
     List<Object> captured = next(open.parts());
-    Object kept = next();
-    if (kept != null) {
+    if (next() instanceof ObjectSnapshot.Shared(Object kept)) {
       seen.set(index, kept);
     } else if (seen.get(index) instanceof ObjectSnapshot.Open) {
       seen.set(index, open.shape().construct(captured.toArray()));

@@ -168,7 +168,7 @@ final class SnapshotWriter {
     if (mutables == before) {
       // Its sets get no stand-ins. The agent sees if their order shows.
       kept.set(seen.meet(lambda));
-      token(new ObjectSnapshot.Kept(lambda, null));
+      token(new ObjectSnapshot.Shared(lambda), 0);
     } else {
       token(null, 0);
     }
@@ -197,7 +197,9 @@ final class SnapshotWriter {
       return;
     }
     mutables++;
-    if (classLayout.isConstant(object) && classLayout.equalsOnlyItself()) {
+    if (classLayout.constants.contains(object)
+        && classLayout.equalsOnlyItself()
+        && NondeterminismDetector.isSearching()) {
       lastField = holder;
       throw new CannotCopy(
           where()

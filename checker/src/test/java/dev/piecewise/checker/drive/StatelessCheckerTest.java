@@ -16,11 +16,13 @@ import dev.piecewise.checker.Violation.Kind;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.Require;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -99,6 +101,13 @@ class StatelessCheckerTest {
   void everyChoiceIsTriedAndReplayed() {
     Check check = alone((run, _) -> run.require(run.choose(3) + run.choose(3) < 4, "below four"));
     assertThat(violated(check, Kind.ASSERTION).schedules()).isEqualTo(9);
+  }
+
+  @Test
+  void aFailedAssertionCountsThoughTheLibraryCatchesIt() {
+    violated(
+        alone((_, _) -> new FutureTask<>(() -> Require.that(false, "it holds"), null).run()),
+        Kind.ASSERTION);
   }
 
   @Test

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  * @param checkedRounding the same in the till's check
  * @param bankInside whether the till's check hides the bank inside its subject
  * @param forbidden the message that the monitor objects to
+ * @param twist what else the plan or the till has
  */
 record Shop(
     Rule real,
@@ -42,11 +43,28 @@ record Shop(
     Place place,
     Object forbidden,
     Ref<Total> shopperAt,
-    List<Order> orders) {
+    List<Order> orders,
+    Twist twist,
+    boolean anySize) {
   private static final Interface<Order> TILL = Interface.of("till", Order.class);
   private static final Interface<Total> SHOPPER = Interface.of("shopper", Total.class);
   private static final Interface<Charge> BANK = Interface.of("bank", Charge.class);
   private static final Interface<Sum> CLERK = Interface.of("clerk", Sum.class);
+
+  /** They look alike, and only a collection holds them. */
+  private static final List<Rounding> ROUNDINGS = List.of(new Rounding(), new Rounding());
+
+  private static final class Rounding {}
+
+  enum Twist {
+    NONE,
+    /** The whole's monitor sees what the clerks are told, and objects to a sum. */
+    WATCHED_CLERKS,
+    /** A clerk's rounding is a constant. */
+    CONSTANTS,
+    /** The model erases the amounts of totals, on which the shopper depends. */
+    ERASED_TOTALS
+  }
 
   sealed interface Order {}
 
@@ -98,6 +116,8 @@ record Shop(
     Stream.generate(() -> new Pay(random.nextInt(3), random.nextInt(1, 3)))
         .limit(random.nextInt(2, 4))
         .forEach(orders::add);
+    var more = new SplittableRandom(~seed);
+    Twist twist = more.nextInt(3) == 0 ? oneOf(more, Twist.values()) : Twist.NONE;
     return new Shop(
         random.nextBoolean() ? modelled : rule(random),
         modelled,
@@ -110,7 +130,9 @@ record Shop(
         random.nextBoolean() ? new Charge(random.nextInt(1, 4)) : new Total(random.nextInt(1, 7)),
         // On a local link the sender counts, and a model has no clerk.
         SHOPPER.at(clerks == Clerks.NONE ? random.nextInt(2) : 1),
-        List.copyOf(orders));
+        List.copyOf(orders),
+        twist,
+        more.nextInt(3) == 0);
   }
 
   private static Rule rule(SplittableRandom random) {
@@ -123,13 +145,17 @@ record Shop(
   }
 
   Plan plan() {
-    Piece till = watched(till(checkedRounding), place == Place.TILL);
+    // At any size, a plan assumes that settings make no difference.
+    Piece till = till(anySize ? rounding : checkedRounding, place == Place.TILL);
     Piece subject =
         watched(bankInside ? till.and(bank()).hide(BANK) : till, place == Place.SUBJECT);
     Piece model = watched(tillModel(), place == Place.MODEL);
     Piece driver = shopper(Piece.model("shopper model"), false);
-    return Plan.named("shop")
-        .about(wholeTill(), realShopper())
+    Plan plan = anySize ? Plan.named("shop").atAnySize("there is only one") : Plan.named("shop");
+    if (erasure != Erasure.NOTHING && twist != Twist.ERASED_TOTALS) {
+      plan = plan.assumingErasureHarmless(tillModel(), "the bank ignores charges");
+    }
+    return plan.about(wholeTill(), realShopper())
         .assuming(bank(), "takes any charge")
         .by(
             check("till", subject)
@@ -147,25 +173,33 @@ record Shop(
   }
 
   private Piece wholeTill() {
-    return watched(till(rounding), place != Place.NO_MONITOR);
+    return till(rounding, place != Place.NO_MONITOR);
   }
 
   private Piece watched(Piece piece, boolean isWatched) {
-    return isWatched ? piece.watchedBy("forbids", () -> new Forbids(forbidden)) : piece;
+    Object message = twist == Twist.WATCHED_CLERKS ? new Sum(1) : forbidden;
+    return isWatched ? piece.watchedBy("forbids", () -> new Forbids(message)) : piece;
   }
 
-  private Piece till(int added) {
-    return Piece.real("till")
-        .bind(_ -> new Till(this), TILL)
-        .bind(self -> new Clerk(shopperAt, self.name().equals("started") ? 0 : added), CLERK)
-        .start(TILL.at(0), CLERK.at(0, "started"))
-        .hide(CLERK);
+  private Piece till(int rounds, boolean isWatched) {
+    Object added = twist == Twist.CONSTANTS ? ROUNDINGS.get(rounds) : rounds;
+    Piece open =
+        Piece.real("till")
+            .bind(_ -> new Till(this), TILL)
+            .bind(self -> new Clerk(shopperAt, self.name().equals("started") ? 0 : added), CLERK)
+            .start(TILL.at(0), CLERK.at(0, "started"));
+    return twist == Twist.WATCHED_CLERKS
+        ? watched(open, isWatched).hide(CLERK)
+        : watched(open.hide(CLERK), isWatched);
   }
 
   private Piece tillModel() {
     return Piece.model("till model")
         .share(
-            () -> erasure == Erasure.NOTHING ? new TillModel(this) : new ErasingModel(this),
+            () ->
+                erasure == Erasure.NOTHING && twist != Twist.ERASED_TOTALS
+                    ? new TillModel(this)
+                    : new ErasingModel(this),
             List.of(TILL.at(0)));
   }
 
@@ -226,9 +260,10 @@ record Shop(
     }
   }
 
-  private record Clerk(Ref<Total> shopper, int added) implements Machine<Sum> {
+  private record Clerk(Ref<Total> shopper, Object rounding) implements Machine<Sum> {
     @Override
     public void receive(Sum sum, Context context) {
+      int added = rounding instanceof Integer number ? number : ROUNDINGS.indexOf(rounding);
       context.send(shopper, new Total(sum.amount + added));
     }
   }
@@ -265,7 +300,6 @@ record Shop(
     public void crashed(int node, Crash crash) {}
   }
 
-  /** Of its outputs it erases only charges, which the bank ignores, as a plan assumes. */
   private static final class ErasingModel extends TillModel {
     ErasingModel(Shop shop) {
       super(shop);
@@ -277,6 +311,7 @@ record Shop(
         case Pay pay when shop.erasure == Erasure.IDS -> Optional.of(new Pay(0, pay.amount));
         case Tip _ when shop.erasure == Erasure.TIPS -> Optional.empty();
         case Charge _ when shop.erasure == Erasure.CHARGES -> Optional.empty();
+        case Total _ when shop.twist == Twist.ERASED_TOTALS -> Optional.of(new Total(0));
         default -> Optional.of(message);
       };
     }

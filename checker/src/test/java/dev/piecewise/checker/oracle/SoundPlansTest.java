@@ -24,7 +24,6 @@ class SoundPlansTest {
   private static final String PASSED = "passed";
   private static final String PASSED_IN_A_CIRCLE = "passed in a circle";
   private static final String CAUGHT = "failed, as the whole does";
-  private static final String REFUSED = "refused, and the whole fails";
 
   @TempDir Path traces;
 
@@ -48,7 +47,10 @@ class SoundPlansTest {
     Trials trials = Trials.run("shops", 2_000, this::judgeShop);
 
     assertThat(trials.count(CAUGHT)).isGreaterThan(200);
-    assertThat(trials.count(REFUSED)).isGreaterThan(100);
+    assertThat(trials.count(refusedWith(Shop.Twist.NONE))).isGreaterThan(100);
+    for (Shop.Twist twist : Shop.Twist.values()) {
+      assertThat(trials.count(refusedWith(twist))).as("%s", twist).isPositive();
+    }
     for (Shop.Erasure erasure : Shop.Erasure.values()) {
       for (Shop.Clerks clerks : Shop.Clerks.values()) {
         assertThat(trials.count(passedWith(erasure, clerks))).isPositive();
@@ -64,7 +66,7 @@ class SoundPlansTest {
     boolean wholeFails = whole == Verdict.VIOLATED;
     Plan plan = shop.plan();
     if (refusal(plan).isPresent()) {
-      return wholeFails ? REFUSED : "refused, though the whole holds";
+      return wholeFails ? refusedWith(shop.twist()) : "refused, though the whole holds";
     }
     for (Check check : plan.checks()) {
       Verdict verdict = new Checker(check, options).runUnconfirmed().verdict();
@@ -75,6 +77,10 @@ class SoundPlansTest {
     }
     assertThat(wholeFails).as("the whole fails in %s", shop).isFalse();
     return passedWith(shop.erasure(), shop.clerks());
+  }
+
+  private static String refusedWith(Shop.Twist twist) {
+    return "refused with the twist " + twist + ", and the whole fails";
   }
 
   private static String passedWith(Shop.Erasure erasure, Shop.Clerks clerks) {

@@ -253,11 +253,9 @@ class ModelTrapsTest extends Trap {
     assertHolds(refined);
     assertHolds(used);
 
-    assertRefused(
-        Plan.named("plan")
-            .about(open.watchedBy("silence", () -> new Forbids("secret")).hide(C))
-            .by(refined, used),
-        "monitor \"silence\"");
+    Plan plan = Plan.named("plan").about(silent(open).hide(C)).by(refined, used);
+    assertRefused(plan, "monitor \"silence\"");
+    assertRefused(plan.atAnySize("sizes are alike"), "monitor \"silence\"");
   }
 
   @Test
@@ -293,9 +291,53 @@ class ModelTrapsTest extends Trap {
     assertBreaks(check(silent(front).and(back)), Violation.Kind.MONITOR);
 
     assertRefused(
-        Plan.named("plan").about(silent(front), back).by(refined, used), "monitor \"silence\"");
-    assertThat(Plan.named("plan").about(front, back).by(refined, used).verify())
-        .contains("assumed: no neighbour of discreet depends on what it erases");
+        Plan.named("plan")
+            .about(silent(front), back)
+            .assumingErasureHarmless(discreet, "the back ignores it")
+            .by(refined, used),
+        "monitor \"silence\"");
+  }
+
+  @Test
+  void aModelThatErasesStandsInOnlyIfThePlanSaysWhy() {
+    Piece front = real("front", A.at(0), Map.of(START, says(C.at(1), "secret")));
+    Piece back =
+        real("back", C.at(1), Map.of("secret", (_, _) -> Require.that(false, "no secret")));
+    Piece anyBack = model("any back", C.at(1), Map.of());
+    Piece discreet = Piece.model("discreet").share(Discreet::new, List.of(A.at(0)));
+    Piece mute = model("mute", A.at(0), Map.of());
+    Check refined = check(front).refines(discreet).within(anyBack);
+    Check used = check(back).refines(anyBack).within(discreet);
+    Check refinedAgain = check(discreet).refines(mute).within(anyBack);
+    Check usedAtSecondHand = check(back).refines(anyBack).within(mute);
+    List.of(refined, used, refinedAgain, usedAtSecondHand).forEach(this::assertHolds);
+    assertBreaks(check(front.and(back)), Violation.Kind.ASSERTION);
+
+    Plan exact = Plan.named("plan").about(front, back).by(refined);
+    for (Plan plan : List.of(exact, exact.atAnySize("sizes are alike"))) {
+      assertRefused(plan.by(used), "the model discreet, which overrides abstractionOf");
+      assertRefused(plan.by(refinedAgain, usedAtSecondHand), "overrides abstractionOf");
+      assertRefused(plan.by(used).assumingErasureHarmless(mute, "another"), "abstractionOf");
+      assertThat(plan.by(used).assumingErasureHarmless(discreet, "on my word").verify())
+          .contains("assumed: what discreet erases is harmless: on my word");
+    }
+    // The model takes nobody's place here.
+    Plan.named("plan").about(front).assuming(anyBack, "takes anything").by(refined).verify();
+  }
+
+  @Test
+  void atAnySizeAMonitorIsKnownByMoreThanItsName() {
+    Piece front = real("front", A.at(0), Map.of(START, says(C.at(0), "secret")));
+    Piece back = real("back", C.at(0), Map.of());
+    Plan plan = Plan.named("plan").about(silent(front), back).atAnySize("sizes are alike");
+    Check ofAnotherPiece = check(front.and(silent(back)));
+    Check ofAnotherClass = check(front.watchedBy("silence", () -> _ -> {}).and(back));
+    List.of(ofAnotherPiece, ofAnotherClass).forEach(this::assertHolds);
+
+    assertRefused(plan.by(ofAnotherPiece), "monitor \"silence\"");
+    assertRefused(plan.by(ofAnotherClass), "monitor \"silence\"");
+    plan.by(check(front.watchedBy("silence", () -> new Forbids("secret", "secret")).and(back)))
+        .verify();
   }
 
   private static Piece silent(Piece piece) {

@@ -3,10 +3,15 @@ package dev.piecewise.checker.traps;
 import static dev.piecewise.checker.traps.Toy.A;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piecewise.checker.Event;
+import dev.piecewise.checker.Monitor;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 
 /** No search reads these constants, so a plan has to tell them apart by itself. */
@@ -18,16 +23,16 @@ class PlanConstantsTest extends Trap {
 
   private static final Mode SLOW = new Mode();
 
-  record Till(Mode mode) implements Machine<String> {
+  record Till(Object mode) implements Machine<String> {
     @Override
     public void receive(String word, Context context) {}
   }
 
-  private static Piece till(Mode mode) {
+  private static Piece till(Object mode) {
     return Piece.real("till").bind(_ -> new Till(mode), A).start(A.at(0));
   }
 
-  private void verify(Mode about, Mode checked) {
+  private void verify(Object about, Object checked) {
     Plan.named("plan").about(till(about)).by(check(till(checked))).verify();
   }
 
@@ -37,5 +42,53 @@ class PlanConstantsTest extends Trap {
     assertThatThrownBy(() -> verify(new Mode(), SLOW)).hasMessageContaining("till");
     verify(Mode.FAST, Mode.FAST);
     verify(new Mode(), new Mode());
+  }
+
+  /** Its class is declared in another file. */
+  private static final Flag RED = new Flag();
+
+  private static final Flag GREEN = new Flag();
+
+  private static final Map<String, List<Flag>> SPARES =
+      Map.of("spares", List.of(new Flag(), new Flag()));
+  private static final List<IntSupplier> PRICES = List.of(price(1), price(1));
+
+  private static IntSupplier price(int cents) {
+    return () -> cents;
+  }
+
+  @Test
+  void wherePlainConstantsAreDeclaredMakesNoDifference() {
+    List<Flag> spares = SPARES.get("spares");
+    for (List<?> twins : List.of(List.of(RED, GREEN), spares, PRICES, List.of(RED, new Flag()))) {
+      assertThatThrownBy(() -> verify(twins.getFirst(), twins.getLast()))
+          .hasMessageContaining("till");
+      assertThatThrownBy(() -> verify(twins.getLast(), twins.getFirst()))
+          .hasMessageContaining("till");
+      verify(twins.getFirst(), twins.getFirst());
+    }
+    verify(price(1), price(1));
+  }
+
+  @Test
+  void norDoesWhatSearchesHaveSeen() {
+    Piece checked = till(new Flag());
+    assertHolds(check(checked));
+    Plan.named("plan").about(till(new Flag())).by(check(checked)).verify();
+  }
+
+  record Sees(Flag flag) implements Monitor {
+    @Override
+    public void observe(Event event) {}
+  }
+
+  private static Piece watched(Flag flag) {
+    return till(0).watchedBy("flag", () -> new Sees(flag));
+  }
+
+  @Test
+  void monitorsWithConstantsThatLookAlikeAreNotTheSame() {
+    assertRefused(Plan.named("plan").about(watched(RED)).by(check(watched(GREEN))), "monitor");
+    Plan.named("plan").about(watched(RED)).by(check(watched(RED))).verify();
   }
 }

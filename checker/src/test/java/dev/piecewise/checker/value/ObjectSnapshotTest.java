@@ -68,7 +68,7 @@ class ObjectSnapshotTest {
     var original = new Everything();
     Everything copy = copyOf(original);
     assertThat(ObjectSnapshot.of(copy)).isEqualTo(ObjectSnapshot.of(original));
-    assertThat(ObjectSnapshot.sharedPart(copy, original)).isNull();
+    assertThat(ObjectSnapshot.noteSharedParts(copy, original)).isNull();
     copy.callback.run();
     assertThat(copy.self).isSameAs(copy);
     assertThat(copy.alias).containsExactly(1, 2).isSameAs(copy.wrapper.mutable());

@@ -13,9 +13,11 @@ import dev.piecewise.store.contracts.log.model.LogPieces;
 import dev.piecewise.store.contracts.placement.model.PlacementPieces;
 import dev.piecewise.store.contracts.shard.model.AnyCoordinator;
 import dev.piecewise.store.contracts.shard.model.AnyDirectory;
+import dev.piecewise.store.contracts.shard.model.ShardModel;
 import dev.piecewise.store.contracts.shard.model.ShardPieces;
 import dev.piecewise.store.contracts.store.model.StorePieces;
 import dev.piecewise.store.contracts.table.model.AnyTableClient;
+import dev.piecewise.store.contracts.table.model.TableContents;
 import dev.piecewise.store.contracts.table.model.TablePieces;
 import dev.piecewise.store.coordinator.checks.CoordinatorChecks;
 import dev.piecewise.store.coordinator.checks.CoordinatorPieces;
@@ -31,6 +33,7 @@ import dev.piecewise.store.replication.checks.ReplicationChecks;
 import dev.piecewise.store.table.checks.RealTablePieces;
 import dev.piecewise.store.table.checks.TableChecks;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -82,7 +85,7 @@ public final class StorePlan implements Suite {
                 PlacementScenario.SMALL.placement(PlacementScenario.RESTLESS))
             .by(evidence())
             .atAnySize("shards are alike, and every model takes its sizes as parameters");
-    return List.of(withDrivers(plan));
+    return List.of(withErasures(withDrivers(plan)));
   }
 
   /**
@@ -108,6 +111,22 @@ public final class StorePlan implements Suite {
         .filter(check -> !check.name().startsWith("replication.safety.duplicate-id"))
         .filter(check -> !check.name().equals("participant.split.crashing"))
         .toList();
+  }
+
+  /** No model can predict terms, recovery points or positions in a log. */
+  private static Plan withErasures(Plan plan) {
+    return plan.assumingErasureHarmless(
+            LogPieces.model(SHARD, NODES),
+            "a table only passes a leadership's start on; whole.* and store.rollback.* run real"
+                + " logs")
+        .assumingErasureHarmless(
+            TablePieces.model(SHARD, NODES, TableContents.EMPTY),
+            "where a leadership starts matters only once disks go back; store.log-positions and"
+                + " store.rollback.* run real tables")
+        .assumingErasureHarmless(
+            ShardPieces.model(MAP, 0, Map.of(), ShardModel.Aging.NONE),
+            "positions matter only once disks go back, and pages of entries are passed on;"
+                + " whole.* and store.rollback.* run real shards");
   }
 
   /** What is taken on trust. Only which drivers these are counts here, not how much they ask. */

@@ -69,7 +69,14 @@ class StorePlanTest {
     List<Check> rest =
         plan.checks().stream().filter(check -> !isRefinementOf(component, check)).toList();
     var broken =
-        new Plan(plan.name(), plan.claim(), plan.whole(), rest, plan.assumptions(), plan.anySize());
+        new Plan(
+            plan.name(),
+            plan.claim(),
+            plan.whole(),
+            rest,
+            plan.assumptions(),
+            plan.erasures(),
+            plan.anySize());
     assertThatThrownBy(broken::verify)
         .isInstanceOf(CompositionError.class)
         .hasMessageContaining("no check refines it");
