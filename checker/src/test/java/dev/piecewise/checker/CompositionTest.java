@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.piecewise.checker.Fixtures.Greeter;
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.checker.Violation.Kind;
+import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import java.util.List;
@@ -37,6 +38,31 @@ class CompositionTest {
         () -> bob(Idle::new).bind(_ -> new Idle(), BOB),
         "Interface bob is bound twice",
         "Remove one");
+  }
+
+  static final class Parent extends Idle {
+    @Override
+    public void start(Context context) {
+      if (context.self().name().startsWith("parent")) {
+        context.create(CAROL, "child");
+      }
+    }
+  }
+
+  private static Piece parent(int node, String name) {
+    return Piece.real(name).bind(_ -> new Parent(), CAROL).start(CAROL.at(node, name));
+  }
+
+  @Test
+  void aSiblingOwnsTheNamesOnANodeThatItHasToItself() {
+    Check apart =
+        Check.named("apart")
+            .of(parent(0, "parent 0").and(parent(1, "parent 1")))
+            .reaches("both have a child", view -> view.all(Parent.class).size() == 4);
+    assertThat(apart.run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+
+    Check together = Check.named("together").of(parent(0, "parent 0").and(parent(0, "parent 1")));
+    assertThat(violationOf(together, OPTIONS).detail()).contains("Reserve the address");
   }
 
   @Test

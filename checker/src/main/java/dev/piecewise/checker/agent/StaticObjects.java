@@ -29,9 +29,7 @@ public final class StaticObjects {
       new ClassValue<>() {
         @Override
         protected List<MethodHandle> computeValue(Class<?> type) {
-          CodeOrigin origin = CodeOrigin.of(type);
-          return (origin != CodeOrigin.USER && origin != CodeOrigin.JDK)
-                  || ENDS.stream().anyMatch(end -> end.isAssignableFrom(type))
+          return ENDS.stream().anyMatch(end -> end.isAssignableFrom(type))
               ? List.of()
               : Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
                   .flatMap(each -> gettersOf(each, false))
@@ -45,7 +43,7 @@ public final class StaticObjects {
 
   /** Whoever got an object from a class has initialized that, so no other needs a look. */
   public boolean contains(Object object) {
-    if (object != null && !reached.contains(object) && asked.add(object)) {
+    if (!reached.contains(object) && asked.add(object)) {
       Agent.install();
       Agent.userClasses()
           .filter(type -> !walked.contains(type) && Agent.isInitialized(type))
@@ -61,7 +59,7 @@ public final class StaticObjects {
     gettersOf(type, true).forEach(getter -> waiting.add(read(getter, null)));
     while (!waiting.isEmpty()) {
       Object object = waiting.removeLast();
-      if (object != null && reached.add(object)) {
+      if (object != null && isOfUsersOrTheJdk(object) && reached.add(object)) {
         switch (object) {
           case Object[] elements -> waiting.addAll(Arrays.asList(elements));
           case Reference<?> reference -> waiting.add(reference.get());
@@ -69,6 +67,11 @@ public final class StaticObjects {
         }
       }
     }
+  }
+
+  private static boolean isOfUsersOrTheJdk(Object object) {
+    CodeOrigin origin = CodeOrigin.of(object.getClass());
+    return origin == CodeOrigin.USER || origin == CodeOrigin.JDK;
   }
 
   private static Stream<MethodHandle> gettersOf(Class<?> type, boolean statics) {

@@ -27,6 +27,10 @@ public record Conformance(Path scratch, Path excerpts) {
   /** The name of a finding that is about a gap, not a follower. */
   public static final String GAP = "the recording";
 
+  private static final String NO_EXCERPT =
+      "There is no excerpt, since the model or its guide holds something that a file cannot, such"
+          + " as a lambda. Make a comparator a class of its own.";
+
   /** Enough to show how a violation came about. */
   private static final int EXCERPT_ENTRIES = 200;
 
@@ -123,6 +127,7 @@ public record Conformance(Path scratch, Path excerpts) {
     if (progress.violation != null) {
       verdict = Verdict.FAIL;
       detail = progress.violation.entry() + "\n" + progress.violation.getMessage();
+      detail += excerpt == null ? "\n" + NO_EXCERPT : "";
     } else if (progress.validationInconclusive != null) {
       verdict = Verdict.INCONCLUSIVE;
       detail = progress.validationInconclusive.getMessage();
@@ -140,7 +145,7 @@ public record Conformance(Path scratch, Path excerpts) {
       RecordingPartition recordingPartition, Map<String, Long> violatedAt) {
     var progress = new HashMap<String, Progress>();
     violatedAt.keySet().forEach(name -> progress.put(name, new Progress()));
-    var cut = new HashMap<String, ViolationExcerpt>();
+    var cut = new HashMap<String, Optional<ViolationExcerpt>>();
     var followers = new HashSet<TraceValidator>();
     pass(
         recordingPartition,
@@ -150,8 +155,8 @@ public record Conformance(Path scratch, Path excerpts) {
             return true;
           }
           if (its.entries >= violatedAt.get(traceValidator.name()) - EXCERPT_ENTRIES) {
-            cut.computeIfAbsent(traceValidator.name(), _ -> new ViolationExcerpt(traceValidator))
-                .add(recordedStep);
+            cut.computeIfAbsent(traceValidator.name(), _ -> ViolationExcerpt.from(traceValidator))
+                .ifPresent(excerpt -> excerpt.add(recordedStep));
           }
           followers.add(traceValidator);
           its.follow(traceValidator, recordedStep);
@@ -161,8 +166,10 @@ public record Conformance(Path scratch, Path excerpts) {
     var files = new HashMap<String, Path>();
     try {
       for (String name : cut.keySet()) {
-        files.put(name, excerpts.resolve(name.replaceAll("\\W+", "-") + ".excerpt"));
-        cut.get(name).write(progress.get(name).violation.entry(), files.get(name));
+        if (cut.get(name).orElse(null) instanceof ViolationExcerpt excerpt) {
+          files.put(name, excerpts.resolve(name.replaceAll("\\W+", "-") + ".excerpt"));
+          excerpt.write(progress.get(name).violation.entry(), files.get(name));
+        }
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

@@ -7,11 +7,15 @@ import com.esotericsoftware.kryo.Registration;
 import com.esotericsoftware.kryo.Serializer;
 import com.esotericsoftware.kryo.io.Input;
 import com.esotericsoftware.kryo.io.Output;
+import com.esotericsoftware.kryo.serializers.MapSerializer;
 import com.esotericsoftware.kryo.util.DefaultClassResolver;
 import com.esotericsoftware.kryo.util.DefaultInstantiatorStrategy;
 import com.esotericsoftware.kryo.util.MapReferenceResolver;
+import dev.piecewise.checker.agent.Agent;
+import dev.piecewise.checker.value.ObjectSnapshot;
 import dev.piecewise.machine.Bytes;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.objenesis.strategy.StdInstantiatorStrategy;
@@ -104,7 +108,16 @@ final class ModelSerializer {
             return super.getTypeByName(name);
           }
         };
-    Kryo kryo = prepared(new Kryo(names, new MapReferenceResolver()));
+    Kryo kryo =
+        prepared(
+            new Kryo(names, new MapReferenceResolver()) {
+              @Override
+              @SuppressWarnings("rawtypes") // As in the library.
+              public Registration writeClass(Output out, Class type) {
+                return super.writeClass(
+                    out, type == null ? null : ObjectSnapshot.ordinaryClassOf(type));
+              }
+            });
     kryo.setRegistrationRequired(false);
     return kryo;
   }
@@ -131,6 +144,30 @@ final class ModelSerializer {
             return Bytes.wrap(in.readBytes(in.readVarInt(true)));
           }
         });
+    kryo.addDefaultSerializer(EnumMap.class, new EnumMaps());
     return kryo;
+  }
+
+  /** The library's own cannot write an empty one. */
+  @SuppressWarnings({"rawtypes", "unchecked"}) // The type of the keys is read from the file.
+  private static final class EnumMaps extends MapSerializer<EnumMap> {
+    @Override
+    protected void writeHeader(Kryo kryo, Output out, EnumMap map) {
+      try {
+        kryo.writeClass(
+            out,
+            (Class<?>)
+                Agent.trustedLookup()
+                    .findVarHandle(EnumMap.class, "keyType", Class.class)
+                    .get(map));
+      } catch (ReflectiveOperationException e) {
+        throw new KryoException(e);
+      }
+    }
+
+    @Override
+    protected EnumMap create(Kryo kryo, Input in, Class<? extends EnumMap> type, int size) {
+      return new EnumMap(kryo.readClass(in).getType());
+    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.piecewise.checker.conform;
 
 import com.esotericsoftware.kryo.Kryo;
+import com.esotericsoftware.kryo.KryoException;
 import com.esotericsoftware.kryo.Serializer;
 import com.esotericsoftware.kryo.io.Input;
 import com.esotericsoftware.kryo.io.Output;
@@ -48,8 +49,19 @@ public final class ViolationExcerpt {
     }
   }
 
-  /** Begins here. The follower's shelves go on noting what is asked of them. */
-  ViolationExcerpt(TraceValidator from) {
+  /**
+   * Begins here, unless the follower cannot be written. Its shelves go on noting what is asked of
+   * them.
+   */
+  static Optional<ViolationExcerpt> from(TraceValidator follower) {
+    try {
+      return Optional.of(new ViolationExcerpt(follower));
+    } catch (KryoException _) {
+      return Optional.empty();
+    }
+  }
+
+  private ViolationExcerpt(TraceValidator from) {
     var out = new Output(4096, -1);
     kryo(List.of()).writeClassAndObject(out, from);
     follower = out.toBytes();

@@ -109,9 +109,28 @@ public record PrimitivePiece(
         bindings.stream().flatMap(binding -> binding.shared.stream()));
   }
 
-  /** The machine at each of those addresses, as it is before its first step. */
+  /** Those of a binding. If its machines are only ever created, one that they might be given. */
+  public List<Ref<?>> samplesOf(Binding binding) {
+    Interface<?> main = binding.faces.getFirst();
+    List<Ref<?>> own = addresses().filter(address -> address.face().equals(main)).toList();
+    return own.isEmpty() ? List.of(main.at(addresses().mapToInt(Ref::node).min().orElse(0))) : own;
+  }
+
+  /** Machines of each binding, as they are before their first step. Created ones come last. */
   public Stream<Object> machines() {
-    return addresses().map(address -> binding(address.face()).factory().apply(address));
+    return Stream.concat(
+        addresses().map(address -> binding(address.face()).factory.apply(address)),
+        bindings.stream()
+            .filter(binding -> addresses().noneMatch(it -> binding.faces.contains(it.face())))
+            .flatMap(this::createdBy));
+  }
+
+  private Stream<Object> createdBy(Binding binding) {
+    try {
+      return Stream.of(binding.factory.apply(samplesOf(binding).getFirst()));
+    } catch (RuntimeException _) {
+      return Stream.empty(); // It may need a name that only a run gives it.
+    }
   }
 
   /** Whether it has a shared model that overrides {@link SharedModel#abstractionOf}. */

@@ -38,21 +38,10 @@ public record PieceIdentity(
     var code = new HashSet<>();
     var size = new HashSet<>();
     for (PrimitivePiece.Binding binding : primitivePiece.bindings()) {
-      List<Ref<?>> own =
-          primitivePiece
-              .addresses()
-              .filter(address -> address.face().equals(binding.faces().getFirst()))
-              .toList();
-      // A class that is only ever created is sampled at an address that it might be given.
-      Ref<?> example =
-          own.isEmpty()
-              ? binding
-                  .faces()
-                  .getFirst()
-                  .at(primitivePiece.addresses().mapToInt(Ref::node).min().orElse(0))
-              : own.getFirst();
-      code.add(List.of(Set.copyOf(binding.faces()), binding.factory().apply(example).getClass()));
-      List<Ref<?>> sampled = own.isEmpty() ? List.of(example) : own;
+      List<Ref<?>> sampled = primitivePiece.samplesOf(binding);
+      code.add(
+          List.of(
+              Set.copyOf(binding.faces()), binding.factory().apply(sampled.getFirst()).getClass()));
       for (Ref<?> address : withSize ? sampled : List.<Ref<?>>of()) {
         size.add(
             List.of(

@@ -205,9 +205,17 @@ public final class ClosedSystem {
         IntStream.range(0, parts.size())
             .filter(part -> parts.get(part).binding(address.face()) != null)
             .toArray();
-    return binders.length == 1
-        ? binders[0]
-        : IntStream.of(binders)
+    if (binders.length == 1) {
+      return binders[0];
+    }
+    // Machines are created on their creator's node, under any name.
+    int[] onItsNode =
+        IntStream.of(binders)
+            .filter(part -> parts.get(part).addresses().anyMatch(it -> it.node() == address.node()))
+            .toArray();
+    return onItsNode.length == 1
+        ? onItsNode[0]
+        : IntStream.of(onItsNode)
             .filter(part -> parts.get(part).claims(address))
             .findFirst()
             .orElse(-1);
@@ -225,7 +233,9 @@ public final class ClosedSystem {
           message,
           address,
           "which no piece owns",
-          "Add the piece that binds it, or its model.");
+          composition.parts().stream().anyMatch(each -> each.binding(address.face()) != null)
+              ? "Several pieces bind its interface. Reserve the address in one of them."
+              : "Add the piece that binds it, or its model.");
     }
     if (addressOwner.sendsSeenBy[part] == 0) {
       requireNotHidden(part, addressOwner, message);

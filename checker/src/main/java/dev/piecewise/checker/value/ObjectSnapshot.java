@@ -133,32 +133,39 @@ public final class ObjectSnapshot {
     writer.requireFaithfulCopy();
     writer.tokens.replaceAll(token -> token instanceof Shared ? null : token);
     Set<Object> given = Collections.newSetFromMap(new IdentityHashMap<>());
-    sharedParts(writer, factory.get()).stream()
-        .filter(object -> ClassLayout.of(object).mayBeShared())
-        .filter(object -> ClassLayout.of(object).equalsOnlyItself())
-        .forEach(given::add);
+    given.addAll(sharedParts(writer, factory.get()));
     if (root != null && ClassLayout.of(root).kind == ClassLayout.Kind.LAMBDA) {
       given.remove(root); // It has no way to name itself.
     }
     return List.of(
         new ObjectSnapshot(writer.tokens.toArray(), writer.hash),
         writer.seen.all().stream()
-            .map(object -> new Given(given.contains(object) ? object : null, statics))
+            .filter(object -> ClassLayout.of(object).mayBeShared())
+            .map(object -> new Part(object, given.contains(object), statics))
             .toList());
   }
 
-  /** An object that a factory did not make, or null in the place of one that it did. */
-  private record Given(Object object, StaticObjects statics) {
+  /**
+   * An object in what a factory makes. It is compared only with one that looks alike.
+   *
+   * @param given whether it was there before the factory ran
+   */
+  private record Part(Object object, boolean given, StaticObjects statics) {
     @Override
     public boolean equals(Object other) {
-      return other instanceof Given that
+      return other instanceof Part that
           && (Values.isSame(object, that.object)
-              || !(statics.contains(object) || statics.contains(that.object)));
+              || !(isStatic() || that.isStatic())
+              || object.equals(that.object));
     }
 
     @Override
     public int hashCode() {
       return 1;
+    }
+
+    private boolean isStatic() {
+      return given && statics.contains(object);
     }
   }
 
@@ -172,6 +179,11 @@ public final class ObjectSnapshot {
       }
     }
     return false;
+  }
+
+  /** A thawed graph has stand-ins for sets and maps. This names the JDK's class for one. */
+  public static Class<?> ordinaryClassOf(Class<?> type) {
+    return UnorderedCollections.ordinaryClassOf(type);
   }
 
   /** A new graph like the one pictured. */

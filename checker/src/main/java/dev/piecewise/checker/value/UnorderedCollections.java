@@ -7,6 +7,8 @@ import java.util.AbstractSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -30,6 +32,14 @@ final class UnorderedCollections {
   static boolean isReversible(Object object) {
     return (object instanceof FixedSet set && set.size() > 1)
         || (object instanceof FixedMap map && map.size() > 1);
+  }
+
+  /** The JDK's class that can take a stand-in's place. Any other class stays. */
+  static Class<?> ordinaryClassOf(Class<?> type) {
+    if (type.getNestHost() != UnorderedCollections.class) {
+      return type;
+    }
+    return Set.class.isAssignableFrom(type) ? HashSet.class : HashMap.class;
   }
 
   static class MutableSet extends LinkedHashSet<Object> implements UnorderedStandIn {

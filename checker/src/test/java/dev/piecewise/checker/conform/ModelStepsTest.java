@@ -55,13 +55,13 @@ class ModelStepsTest {
     }
   }
 
-  record Repeats() implements Guide<Till> {
+  record RepeatsHints() implements Guide<Till> {
     @Override
     public void explain(RecordedStep sent, ModelControl<Till> till) {}
 
     @Override
     public void notice(RecordedStep entry, ModelControl<Till> till) {
-      if (entry.kind() == Kind.TOOK) {
+      if ("hint".equals(entry.message())) {
         till.redeliver(entry);
       }
     }
@@ -106,7 +106,7 @@ class ModelStepsTest {
     validator =
         searching
             ? new SearchingValidator("till", BOUNDARY, new Till())
-            : new GuidedValidator<>("till", BOUNDARY, new Till(), new Repeats());
+            : new GuidedValidator<>("till", BOUNDARY, new Till(), new RepeatsHints());
   }
 
   private void takes(String word) {

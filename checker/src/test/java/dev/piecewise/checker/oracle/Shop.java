@@ -116,8 +116,6 @@ record Shop(
     Stream.generate(() -> new Pay(random.nextInt(3), random.nextInt(1, 3)))
         .limit(random.nextInt(2, 4))
         .forEach(orders::add);
-    var more = new SplittableRandom(~seed);
-    Twist twist = more.nextInt(3) == 0 ? oneOf(more, Twist.values()) : Twist.NONE;
     return new Shop(
         random.nextBoolean() ? modelled : rule(random),
         modelled,
@@ -131,8 +129,29 @@ record Shop(
         // On a local link the sender counts, and a model has no clerk.
         SHOPPER.at(clerks == Clerks.NONE ? random.nextInt(2) : 1),
         List.copyOf(orders),
+        Twist.NONE,
+        false);
+  }
+
+  /** One with a twist, and with the clerks and the monitor that give it an effect. */
+  static Shop drawTwisted(long seed) {
+    Shop plain = draw(seed);
+    var random = new SplittableRandom(~seed);
+    Twist twist = oneOf(random, Twist.WATCHED_CLERKS, Twist.CONSTANTS, Twist.ERASED_TOTALS);
+    return new Shop(
+        plain.real,
+        plain.modelled,
+        plain.erasure,
+        twist == Twist.CONSTANTS ? Clerks.CREATED : oneOf(random, Clerks.STARTED, Clerks.CREATED),
+        plain.rounding,
+        random.nextInt(2),
+        plain.bankInside,
+        twist == Twist.WATCHED_CLERKS ? oneOf(random, Place.values()) : plain.place,
+        plain.forbidden,
+        SHOPPER.at(1),
+        plain.orders,
         twist,
-        more.nextInt(3) == 0);
+        random.nextBoolean());
   }
 
   private static Rule rule(SplittableRandom random) {

@@ -15,6 +15,7 @@ import dev.piecewise.checker.oracle.systems.Argument.Flaw;
 import dev.piecewise.checker.oracle.systems.Scenario;
 import dev.piecewise.checker.search.Checker;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,13 +45,10 @@ class SoundPlansTest {
   /** Here an exhaustive search judges the whole. */
   @Test
   void norDoesOneWithDriversAbstractionsAndCreatedMachines() {
-    Trials trials = Trials.run("shops", 2_000, this::judgeShop);
+    Trials trials = Trials.run("shops", 2_000, seed -> judgeShop(Shop.draw(seed), seed));
 
     assertThat(trials.count(CAUGHT)).isGreaterThan(200);
     assertThat(trials.count(refusedWith(Shop.Twist.NONE))).isGreaterThan(100);
-    for (Shop.Twist twist : Shop.Twist.values()) {
-      assertThat(trials.count(refusedWith(twist))).as("%s", twist).isPositive();
-    }
     for (Shop.Erasure erasure : Shop.Erasure.values()) {
       for (Shop.Clerks clerks : Shop.Clerks.values()) {
         assertThat(trials.count(passedWith(erasure, clerks))).isPositive();
@@ -58,8 +56,19 @@ class SoundPlansTest {
     }
   }
 
-  private String judgeShop(long seed) {
-    Shop shop = Shop.draw(seed);
+  @Test
+  void norDoesOneAtAnySizeOrWithConstantsOrErasedOutputs() {
+    Trials trials =
+        Trials.run("twisted shops", 1_000, seed -> judgeShop(Shop.drawTwisted(seed), seed));
+
+    assertThat(trials.count(CAUGHT)).isGreaterThan(100);
+    assertThat(trials.count(passedWith(Shop.Erasure.NOTHING, Shop.Clerks.CREATED))).isPositive();
+    for (Shop.Twist twist : EnumSet.complementOf(EnumSet.of(Shop.Twist.NONE))) {
+      assertThat(trials.count(refusedWith(twist))).as("%s", twist).isGreaterThan(20);
+    }
+  }
+
+  private String judgeShop(Shop shop, long seed) {
     Options options = options(seed);
     Verdict whole = new Checker(shop.whole(), options).runUnconfirmed().verdict();
     assertThat(whole).as("%s", shop).isIn(Verdict.EXHAUSTED, Verdict.VIOLATED);

@@ -7,6 +7,7 @@ import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Monitor;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
+import dev.piecewise.checker.plan.AssumeGuaranteeRules;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import java.util.List;
@@ -90,5 +91,27 @@ class PlanConstantsTest extends Trap {
   void monitorsWithConstantsThatLookAlikeAreNotTheSame() {
     assertRefused(Plan.named("plan").about(watched(RED)).by(check(watched(GREEN))), "monitor");
     Plan.named("plan").about(watched(RED)).by(check(watched(RED))).verify();
+  }
+
+  static final class Price {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Price;
+    }
+
+    @Override
+    public int hashCode() {
+      return 0;
+    }
+  }
+
+  private static final Price FREE = new Price();
+  private static final Piece TILL = till(new Flag());
+
+  @Test
+  void whatEqualsAConstantIsAsGoodAndAStaticPieceMakesNone() {
+    verify(FREE, new Price());
+    new AssumeGuaranteeRules(Plan.named("plan").about(TILL).by(check(TILL)))
+        .verifyFor(List.of(check(till(new Flag()))));
   }
 }
