@@ -41,10 +41,14 @@ public final class StaticObjects {
   private final Set<Object> reached = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<Object> asked = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** Loading the agent gives lambdas new classes, so it must not fall between two pictures. */
+  public StaticObjects() {
+    Agent.install();
+  }
+
   /** Whoever got an object from a class has initialized that, so no other needs a look. */
   public boolean contains(Object object) {
     if (!reached.contains(object) && asked.add(object)) {
-      Agent.install();
       Agent.userClasses()
           .filter(type -> !walked.contains(type) && Agent.isInitialized(type))
           .toList()

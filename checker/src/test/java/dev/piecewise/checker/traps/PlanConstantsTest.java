@@ -106,12 +106,16 @@ class PlanConstantsTest extends Trap {
   }
 
   private static final Price FREE = new Price();
-  private static final Piece TILL = till(new Flag());
+
+  /** It is initialized late, since loading the agent gives a lambda another class. */
+  private static final class Pieces {
+    static final Piece TILL = till(new Flag());
+  }
 
   @Test
   void whatEqualsAConstantIsAsGoodAndAStaticPieceMakesNone() {
     verify(FREE, new Price());
-    new AssumeGuaranteeRules(Plan.named("plan").about(TILL).by(check(TILL)))
+    new AssumeGuaranteeRules(Plan.named("plan").about(Pieces.TILL).by(check(Pieces.TILL)))
         .verifyFor(List.of(check(till(new Flag()))));
   }
 }
