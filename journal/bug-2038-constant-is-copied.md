@@ -9,7 +9,8 @@ But two constants may look alike. So the objects that a static field leads to ar
 
 **Not chosen.** To share only the objects that are known to be static. A factory may have captured one, and it would be copied before the first read of its field. Pictures would also depend on which thread read first.
 
-**What is left.** Two constants that look alike are merged until one of them is read from a static field. That takes a machine which got both from its factory, and keeps only one.
+**The second fix.** Two constants that looked alike were still merged until one was read from a static field, if a machine got both from its factory and kept one. A predicate that had captured one could tell them apart with no static field at all.
+The checker already calls each factory twice, to see that the results share nothing mutable. What they do share is now noted as constant, before any picture is taken. Lambdas count too, and so do the fields of a class that is reached by reflection.
 
 **Cost.** The sets of the JDK in such an object get no stand-ins, so the agent judges whether their order shows, as in a deep search.
 

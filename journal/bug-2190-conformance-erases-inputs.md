@@ -6,6 +6,6 @@
 
 **Fix.** `SearchingValidator` maps only sends, and drops only the inputs that are erased whole. It asks a fresh model, as a check does.
 
-**What is left.** `GuidedValidator` is unchanged. The store's conformance on real processes rests on it, and there was no time to show that a change is steady there.
+**The second fix.** `GuidedValidator` now does the same, and its `redeliver` drops an input that is erased whole. It still asks the model that it steps, since one that is kept on disk cannot be copied. That is the same if the answer depends on the message alone, as it must.
 
-**Test.** `SearchingValidatorTest.theModelGetsItsInputsAsTheyWereSent`.
+**Tests.** `SearchingValidatorTest.theModelGetsItsInputsAsTheyWereSent`, and `ModelStepsTest` for both validators.

@@ -6,6 +6,7 @@
 
 **Fix.** When an object is met again and is not yet known to be shared, all that it leads to is examined, once for each snapshot. The search ends at the first part that can change.
 
-**What is left.** The refusal of a constant that really can change still rests on whether any search of the JVM has read its static field. So if only a factory has captured one, its check can pass alone and be `inconclusive` or refused after another.
+**The second fix.** The refusal of a constant that really can change still rested on whether any search of the JVM had read its static field. It struck the picture of a whole check too, whose factory had only captured the object.
+Now it applies only within a search. A machine there has either read the object in that search, or shares it with the factory's other machines, which is refused anyway.
 
-**Test.** `ConstantsTest.aConstantThatPointsBackToItselfStaysItself`.
+**Tests.** `ConstantsTest.aConstantThatPointsBackToItselfStaysItself` and `aFactoryMayCaptureOneWhateverOtherChecksHaveRead`.

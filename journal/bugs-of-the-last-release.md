@@ -48,18 +48,18 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2025 | `probes-shut-out-by-keep-alive` | Shows | Shows | Open, with this test |
 | B2028 | `record-constructor-hides-a-bug` | Shows | Shows | [Fixed since](bug-2028-record-constructor.md) |
 | B2029 | `stand-in-gets-raw-inputs` | Shows | Shows | [Fixed since](bug-2029-model-gets-two-kinds-of-input.md) |
-| B2030 | `plan-does-not-add-up hidden` | Shows | Shows | [Fixed since](bug-2030-monitor-sees-nothing.md), but for plans with `atAnySize` |
+| B2030 | `plan-does-not-add-up hidden` | Shows | Shows | [Fixed since](bug-2030-monitor-sees-nothing.md) |
 | B2031 | `plan-does-not-add-up created` | Shows | Shows | [Fixed since](bug-2031-pieces-known-by-a-sample.md) |
 | B2032 | `conform-cannot-cut-a-step` | Shows | Shows | Open, with this test |
-| B2033 | `excerpt-does-not-replay late` | Shows | Shows | Open, with this test |
-| B2034 | `excerpt-does-not-replay enum-map comparator` | Shows | Shows | Open, with this test |
-| B2035 | `created-machine-shifts-the-blame` | Shows | Shows | Open, with this test |
+| B2033 | `excerpt-does-not-replay late` | Shows | Shows | [Fixed since](bug-2033-late-excerpt-does-not-replay.md) |
+| B2034 | `excerpt-does-not-replay enum-map comparator` | Shows | Shows | [Fixed since](bug-2034-excerpt-of-an-enum-map-or-a-lambda.md), but for lambdas |
+| B2035 | `created-machine-shifts-the-blame` | Shows | Shows | [Fixed since](bug-2035-created-machine-shifts-the-blame.md) |
 | B2036 | `library-request-is-not-guarded` | Shows | Shows | [Fixed since](bug-2036-test-of-a-request.md) |
 | B2037 | `machine-restarts-only-in-the-checker` | Shows | Shows | [Fixed since](bug-2037-stop-and-create.md) |
 | B2038 | `constant-object-is-copied` | Shows | Shows | [Fixed since](bug-2038-constant-is-copied.md) |
 | B2039 | `handler-swallows-the-refusal` | Shows | Shows | [Fixed since](bug-2039-caught-objection.md) |
 | B2040 | `pass-outlives-an-edited-jar` | Shows | Shows | [Fixed since](bug-2040-jar-that-a-manifest-names.md) |
-| B2041 | `sibling-cannot-create-by-name` | Shows | Shows | Open, with this test |
+| B2041 | `sibling-cannot-create-by-name` | Shows | Shows | [Fixed since](bug-2041-sibling-cannot-create-by-name.md) |
 | B2042 | `conform-takes-a-stop-for-a-crash` | Shows | Shows | [Fixed since](bug-2042-stop-taken-for-a-crash.md) |
 | B2044 | `copy-at-the-same-addresses` | Not run | Shows | Open, with this test |
 | B2046 | `copy-chases-the-feed move sets size=1024 rate=1000 trip=10` | Shows |  | Open, with this test |

@@ -136,6 +136,7 @@ class CaughtObjectionTest {
   }
 
   static final class Prepared {
+    @SuppressWarnings("StaticAssignmentOfThrowable") // Users may do so.
     static final BrokenPromise FULL = new BrokenPromise("there is room");
 
     private Prepared() {}

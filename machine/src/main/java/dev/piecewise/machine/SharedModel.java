@@ -18,8 +18,8 @@ public interface SharedModel<M> extends Machine<M>, Spontaneous {
    * with a monitor on the real piece. The answer must depend on the message alone: a check asks a
    * model that has taken no step.
    *
-   * <p>In conformance, a {@code SearchingValidator} does as a check does. A {@code GuidedValidator}
-   * asks the model that it steps, and gives it its inputs as this method returns them.
+   * <p>A plan lets a model that overrides this stand in only with {@code assumingErasureHarmless}.
+   * Conformance does as a check does, but a {@code GuidedValidator} asks the model that it steps.
    *
    * @return empty for a message of which the model says nothing, such as one that the real piece
    *     sends to itself on a public interface. The model is never given such an input.

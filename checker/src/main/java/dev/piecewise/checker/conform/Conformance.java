@@ -166,9 +166,9 @@ public record Conformance(Path scratch, Path excerpts) {
     var files = new HashMap<String, Path>();
     try {
       for (String name : cut.keySet()) {
-        if (cut.get(name).orElse(null) instanceof ViolationExcerpt excerpt) {
+        if (cut.get(name).isPresent()) {
           files.put(name, excerpts.resolve(name.replaceAll("\\W+", "-") + ".excerpt"));
-          excerpt.write(progress.get(name).violation.entry(), files.get(name));
+          cut.get(name).get().write(progress.get(name).violation.entry(), files.get(name));
         }
       }
     } catch (IOException failure) {

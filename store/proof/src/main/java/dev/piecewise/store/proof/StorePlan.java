@@ -121,7 +121,7 @@ public final class StorePlan implements Suite {
                 + " logs")
         .assumingErasureHarmless(
             TablePieces.model(SHARD, NODES, TableContents.EMPTY),
-            "where a leadership starts matters only once disks go back; store.log-positions and"
+            "a leadership's start gives only positions and dependencies; store.log-positions and"
                 + " store.rollback.* run real tables")
         .assumingErasureHarmless(
             ShardPieces.model(MAP, 0, Map.of(), ShardModel.Aging.NONE),
