@@ -15,6 +15,7 @@ import dev.piecewise.checker.oracle.systems.Argument.Flaw;
 import dev.piecewise.checker.oracle.systems.Scenario;
 import dev.piecewise.checker.search.Checker;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,7 +25,6 @@ class SoundPlansTest {
   private static final String PASSED = "passed";
   private static final String PASSED_IN_A_CIRCLE = "passed in a circle";
   private static final String CAUGHT = "failed, as the whole does";
-  private static final String REFUSED = "refused, and the whole fails";
 
   @TempDir Path traces;
 
@@ -45,10 +45,10 @@ class SoundPlansTest {
   /** Here an exhaustive search judges the whole. */
   @Test
   void norDoesOneWithDriversAbstractionsAndCreatedMachines() {
-    Trials trials = Trials.run("shops", 2_000, this::judgeShop);
+    Trials trials = Trials.run("shops", 2_000, seed -> judgeShop(Shop.draw(seed), seed));
 
     assertThat(trials.count(CAUGHT)).isGreaterThan(200);
-    assertThat(trials.count(REFUSED)).isGreaterThan(100);
+    assertThat(trials.count(refusedWith(Shop.Twist.NONE))).isGreaterThan(100);
     for (Shop.Erasure erasure : Shop.Erasure.values()) {
       for (Shop.Clerks clerks : Shop.Clerks.values()) {
         assertThat(trials.count(passedWith(erasure, clerks))).isPositive();
@@ -56,15 +56,26 @@ class SoundPlansTest {
     }
   }
 
-  private String judgeShop(long seed) {
-    Shop shop = Shop.draw(seed);
+  @Test
+  void norDoesOneAtAnySizeOrWithConstantsOrErasedOutputs() {
+    Trials trials =
+        Trials.run("twisted shops", 1_000, seed -> judgeShop(Shop.drawTwisted(seed), seed));
+
+    assertThat(trials.count(CAUGHT)).isGreaterThan(100);
+    assertThat(trials.count(passedWith(Shop.Erasure.NOTHING, Shop.Clerks.CREATED))).isPositive();
+    for (Shop.Twist twist : EnumSet.complementOf(EnumSet.of(Shop.Twist.NONE))) {
+      assertThat(trials.count(refusedWith(twist))).as("%s", twist).isGreaterThan(20);
+    }
+  }
+
+  private String judgeShop(Shop shop, long seed) {
     Options options = options(seed);
     Verdict whole = new Checker(shop.whole(), options).runUnconfirmed().verdict();
     assertThat(whole).as("%s", shop).isIn(Verdict.EXHAUSTED, Verdict.VIOLATED);
     boolean wholeFails = whole == Verdict.VIOLATED;
     Plan plan = shop.plan();
     if (refusal(plan).isPresent()) {
-      return wholeFails ? REFUSED : "refused, though the whole holds";
+      return wholeFails ? refusedWith(shop.twist()) : "refused, though the whole holds";
     }
     for (Check check : plan.checks()) {
       Verdict verdict = new Checker(check, options).runUnconfirmed().verdict();
@@ -75,6 +86,10 @@ class SoundPlansTest {
     }
     assertThat(wholeFails).as("the whole fails in %s", shop).isFalse();
     return passedWith(shop.erasure(), shop.clerks());
+  }
+
+  private static String refusedWith(Shop.Twist twist) {
+    return "refused with the twist " + twist + ", and the whole fails";
   }
 
   private static String passedWith(Shop.Erasure erasure, Shop.Clerks clerks) {
