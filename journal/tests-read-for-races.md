@@ -19,6 +19,37 @@ Only the first was seen to fail. The others are from reading.
 | `WitnessTest.eachIsReplaced…` | One `status` had to reach a witness that had just started, within 3 s | It waits for that text |
 | `restarted-originals.py` | It broke if `status --connect` printed nothing, as when node 0 is 2 s late | `Machines.status` asks again |
 
+## Set-ups that had to win a race
+
+A fourth submission failed on an old test, whose set-up relied on the phase of a timer. So the tests of recovery and old disks were read again, for what they take to have happened by itself.
+Stalls slow a test down with its cluster, so they cannot show such a race. A throw-away build held back one activity of the nodes instead, in every run:
+
+| Held back | Usually | In that build |
+|---|---|---|
+| The next save of a node's tables | 1 to 6 s: 50 times as long as the last took, which was 8 to 89 ms | 6 s |
+| A new process's first question to its witnesses | At once, while the node opens its port | After 1.5 s |
+| The entries for the follower that a quorum can spare | Up to 10 ms | 60 to 250 ms |
+| Node 0's leads | It has them from the founding | It is paused for 0.6 s, and is then that follower |
+
+The tests below failed so, and pass so now. No assertion has changed, and none of them is known to have failed by itself.
+
+| Test | The race | It failed with | The change |
+|---|---|---|---|
+| `RecoverTest.aChildThatOnlyTheTablesRemember…` | It took 1,200 more writes to mean that the tables were saved, and a stop saves none. Those writes took under 5 s on crowded cores | Saves 6 s apart: the keys were gone | It writes until every log has forgotten the keys, which only a saved table allows. So does `splitsThatOnlyTheTablesRemember…`, which had 4,200 more writes and did not fail |
+| `DurabilityTest.eachNodeInTurn…` | An older copy needs a snapshot only if a log was cut since. That had to happen during 3 s of load and one restart, about 7 s on crowded cores | Saves 30 s apart, but not 6 or 12 s: no snapshot was taken | It waits for that cut. It passed with saves 20 s apart |
+| `GenerationTest.aMajorityThatWasGivenUp…` | The survivor is the follower that can be spared. Only one `status` lay between the last write and its leader's pause | Entries held for 200 ms: it lacked 26 keys | It waits until the survivor's log has them |
+| `RecoverTest.nodesThatWake…`, `RestoreTest.aFormerReplicaStays…` | They took node 0 to lead, and so to have the last write | Node 0 deposed, and entries held for 60 and 250 ms: it lacked 8 and 57 keys | The same |
+| `StatusTest.itSaysWhy…`, `RecoverTest.anOldCopyOfALostLog…` | They read the cure just after a start. A node answers before it has a lease, and until then the cure is to wait | The late lease | They first wait for a status in which no node lacks one |
+| `LocalRestartTest`, two tests of a move | They sent the order once and ignored the reply. A directory without a leader drops it | The directory's followers paused for 1 s: no move began. Only the first test was tried so | They send it again under its id until the move has begun |
+
+About 140 other tests of restarts, recovery and witnesses passed on that build, most of them with three or all four delays.
+
+Two races stay, since neither could be shown:
+
+- **`SurvivorInMidCopyTest` with a copy that is too slow to be throttled.** Eight runs with each chunk 20 to 80 ms late passed, each in its first scene: a copy that has all its chunks is still unfinished until its log has caught up.
+  The cure that was proposed, to stop waiting after 500 ms, would add a race. The index of the keys is copied before the payer, so a slow copy might not have reached it.
+- **`DamageTest.twoDamagedLogs…`** assumes that the damaged write of the log does not also hold the node's mark, of which there is one a second.
+
 ## Under stalls
 
 | Tests | Stalls | Failed |

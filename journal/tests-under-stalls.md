@@ -56,7 +56,7 @@ A clean clone of 7abcf311 on 32 cores then passed all 3,847, in 22 minutes. In b
 | `AbsurdPeerTest`, `DamageTest`, `DuplicateIdTest`, `HostileClientsTest` | A command was sent once, most often just after a fault, or its reply was ignored | `insist` |
 | `BlockedKeysTest`, `CopiedClusterTest`, `FoundingTest`, `MonitoringToolsTest` | A status or a metric at one instant | They wait for it |
 
-One race is left, and has not been seen to happen. `SurvivorInMidCopyTest` waits for four throttled bursts of a copy, and a copy below 32 MiB/s is never throttled. Ending that wait after the bursts' 500 ms as well would close it.
+`SurvivorInMidCopyTest` waits for four throttled bursts of a copy, and a copy below 32 MiB/s is never throttled. [It passes with such a copy too](tests-read-for-races.md#set-ups-that-had-to-win-a-race).
 
 Only the first in the table was made to fail. Reading also showed that `StreamsTest` compared no trim with Redis, since each `XTRIM` had a bound that both refuse.
 

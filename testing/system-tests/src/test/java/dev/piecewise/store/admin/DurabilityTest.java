@@ -91,6 +91,7 @@ class DurabilityTest {
       for (int node = 0; node < 3; node++) {
         keepCopy(cluster, node);
       }
+      Scenes.writeUntilLogsAreCut(cluster, load::awaitCommits);
       for (int node = 0; node < 3; node++) {
         cluster.awaitHealthy();
         for (int stretch = 0; stretch < 3; stretch++) {

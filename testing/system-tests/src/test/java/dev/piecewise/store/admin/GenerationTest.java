@@ -50,6 +50,7 @@ class GenerationTest {
     try (var cluster = TestCluster.start(dir, 3, 1, STILL)) {
       write(cluster, 0);
       cluster.awaitHealthy();
+      Scenes.awaitWritesOn(cluster, 2);
       List.of(0, 1).forEach(cluster::pause);
       Firewall firewall = cluster.firewall();
       firewall.cutOff(2);

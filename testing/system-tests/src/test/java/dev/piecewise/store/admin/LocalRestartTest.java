@@ -4,12 +4,14 @@ import static dev.piecewise.store.admin.Scenes.assertHolds;
 import static dev.piecewise.store.admin.Scenes.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.cli.Await;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.store.client.Reply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,10 +113,7 @@ class LocalRestartTest {
     try (var cluster = TestCluster.start(dir, 4, 1, "--no-balance", "--repair-after=15")) {
       set(cluster, 0, "k", "v");
       cluster.kill(3);
-      try (var operator = cluster.connectAsOperator(0)) {
-        operator.call("PIECEWISE", "CHANGE", "1", "MOVE", "0", "0", "1", "3");
-      }
-      cluster.await("the move has begun", it -> it.count(Status.Health.MOVING) == 1);
+      beginMove(cluster, "0 0 1 3", () -> cluster.status().count(Status.Health.MOVING) == 1);
 
       cluster.killAll();
       List.of(0, 1, 2).forEach(cluster::start);
@@ -130,15 +129,23 @@ class LocalRestartTest {
       set(cluster, 0, "k", "v");
       cluster.awaitHealthy();
       List.of(3, 4).forEach(cluster::kill);
-      try (var operator = cluster.connectAsOperator(0)) {
-        operator.call("PIECEWISE", "CHANGE", "1", "MOVE", group, "0", "3", "4");
-      }
-      cluster.await("the move has begun", _ -> hasALearner(cluster));
+      beginMove(cluster, group + " 0 3 4", () -> hasALearner(cluster));
 
       cluster.killAll();
       List.of(0, 1, 2).forEach(cluster::start);
       assertHolds(cluster, 0, "k", "v");
       cluster.await("the directory serves", it -> it.directoryLeader() != null);
+    }
+  }
+
+  /** A directory that has no leader drops the order, so it is sent again under its id. */
+  private static void beginMove(TestCluster cluster, String groupAndNodes, BooleanSupplier hasBegun)
+      throws Exception {
+    try (var operator = cluster.connectAsOperator(0)) {
+      Await.until(
+          "the move has begun",
+          () -> operator.call(("PIECEWISE CHANGE 1 MOVE " + groupAndNodes).split(" ", -1)),
+          _ -> hasBegun.getAsBoolean());
     }
   }
 

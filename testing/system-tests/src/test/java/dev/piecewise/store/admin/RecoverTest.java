@@ -299,7 +299,10 @@ class RecoverTest {
       List.of(0, 1, 2).forEach(cluster::start);
 
       cluster.await("it is noticed", _ -> cluster.marks("log below a floor", 0, 1, 2) > 10);
-      Status.Shard shard = cluster.status().shards().getFirst();
+      Status.Shard shard =
+          cluster
+              .await("all have leases", it -> Scenes.allAnswer(it) && Scenes.noneAwaitsALease(it))
+              .ownerOf(0);
       assertThat(shard.state()).isEqualTo(Health.UNAVAILABLE);
       assertThat(shard.diagnosis().cure()).contains("recover --accept-data-loss");
 
@@ -316,10 +319,7 @@ class RecoverTest {
     try (var cluster = TestCluster.start(dir, 6, 1, "--no-balance", "--save-every=20")) {
       backUpAllButTheShardsTables(cluster);
       cluster.run("split", 0).succeeds();
-      // So the shards save every key.
-      for (int pass = 0; pass < 5; pass++) {
-        write(cluster, 0);
-      }
+      writeUntilSaved(cluster);
       putBackAllButTheShardsTables(cluster);
 
       recover(cluster);
@@ -336,9 +336,7 @@ class RecoverTest {
       cluster.run("split", 0, "--at", 8192).succeeds();
       cluster.run("split", 1, "--at", 12288).succeeds();
       cluster.run("split", 0, "--at", 4096).succeeds();
-      for (int pass = 0; pass < 15; pass++) {
-        write(cluster, 0);
-      }
+      writeUntilSaved(cluster);
       putBackAllButTheShardsTables(cluster);
 
       assertThat(recover(cluster).out())
@@ -522,6 +520,7 @@ class RecoverTest {
   void nodesThatWakeAfterTheDirectoryWasForcedAreRemovedAllTheSame() throws Exception {
     try (var cluster = TestCluster.start(dir, 3, 1)) {
       write(cluster, 0);
+      Scenes.awaitWritesOn(cluster, 0);
       List.of(1, 2).forEach(cluster::pause);
       var recovery = CompletableFuture.supplyAsync(() -> recover(cluster, "--lost", "1,2"));
       var end = Instant.now().plus(TestCluster.PATIENCE);
@@ -586,6 +585,12 @@ class RecoverTest {
     cluster.run("up").succeeds();
   }
 
+  /** A stop saves no table, and a log forgets only what its table has saved. */
+  private static void writeUntilSaved(TestCluster cluster) throws Exception {
+    write(cluster, 0);
+    Scenes.writeUntilLogsAreCut(cluster, () -> write(cluster, 0));
+  }
+
   private void putBackAllButTheShardsTables(TestCluster cluster) throws IOException {
     cluster.run("down").succeeds();
     for (int node = 0; node < 6; node++) {
@@ -615,8 +620,8 @@ class RecoverTest {
   }
 
   /**
-   * Flushes are one to six seconds apart, and one has ended when the next begins. The directory's
-   * marks keep them coming on its nodes, if those save after every command.
+   * Flushes are one to six seconds apart, and one has ended when the next begins. The collection of
+   * the last votes keeps them coming for ten seconds, if the nodes save after every command.
    */
   private static void awaitSavedTables(TestCluster cluster, List<Integer> nodes) {
     for (long gapMillis : List.of(0L, 1_000L)) {
@@ -636,13 +641,10 @@ class RecoverTest {
   }
 
   private static RecoveryState.ReplicaLog shardLog(TestCluster cluster, int node) throws Exception {
-    try (var operator = cluster.connectAsOperator(node)) {
-      var state = (Reply.Bulk) operator.call("PIECEWISE", "RECOVER", "LOST");
-      return Json.read(state.text(), RecoveryState.class).replicas().stream()
-          .filter(log -> log.group() == 0)
-          .findFirst()
-          .orElseThrow();
-    }
+    return Scenes.shardLogs(cluster, List.of(node)).stream()
+        .filter(log -> log.group() == 0)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void loseTwoDisksAndRecover(TestCluster cluster) throws Exception {

@@ -228,6 +228,7 @@ class RestoreTest {
     try (var cluster = TestCluster.start(dir, 6, 1, STILL)) {
       write(cluster, 0);
       cluster.awaitHealthy();
+      Scenes.awaitWritesOn(cluster, 0);
       backUp(cluster, "before", List.of(0));
       startAll(cluster);
       cluster.run("move", 0, "--to", "3,4,5").succeeds();

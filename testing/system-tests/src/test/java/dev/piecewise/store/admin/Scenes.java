@@ -1,19 +1,27 @@
 package dev.piecewise.store.admin;
 
 import static dev.piecewise.cli.Requests.insist;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.cli.Await;
 import dev.piecewise.cli.TestCluster;
+import dev.piecewise.runtime.codec.Json;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.node.ClusterConfig;
+import dev.piecewise.store.recovery.RecoveryState;
+import dev.piecewise.store.recovery.RecoveryState.ReplicaLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -22,6 +30,8 @@ import picocli.CommandLine;
 final class Scenes {
   /** Longer than it takes a restarted shard that trusts its disks to serve. */
   private static final Duration WATCH = Duration.ofSeconds(8);
+
+  private static final List<Integer> FIRST_THREE = List.of(0, 1, 2);
 
   private Scenes() {}
 
@@ -58,6 +68,14 @@ final class Scenes {
     return nodesThat(node -> node.state() == Status.Life.DOWN, status).isEmpty();
   }
 
+  /** A node answers before it has its lease, and until then the only cure is to wait for that. */
+  static boolean noneAwaitsALease(Status status) {
+    return Stream.concat(
+            status.shards().stream().map(Status.Shard::diagnosis),
+            Stream.of(status.directoryDiagnosis()))
+        .noneMatch(it -> it != null && it.causes().containsKey(ReplicaCondition.NO_LEASE));
+  }
+
   static boolean isSpreadOverThreeZones(Status status) {
     return Stream.concat(
                 status.shards().stream().map(Status.Shard::replicas),
@@ -83,6 +101,51 @@ final class Scenes {
     Folders.writeConfig(file, sound.withTuning(slow.applyTo(sound.tuning())));
     cluster.start(node);
     Folders.writeConfig(file, sound);
+  }
+
+  interface Writes {
+    void make() throws IOException, InterruptedException;
+  }
+
+  /**
+   * Returns once nodes 0 to 2 have forgotten all that their shards' logs hold now. No count of
+   * writes shows that, since tables are saved up to six seconds apart.
+   */
+  static void writeUntilLogsAreCut(TestCluster cluster, Writes writes) throws Exception {
+    Map<Integer, Long> ends = endsOfLogs(cluster);
+    Await.until(
+        "the logs are cut after " + ends,
+        () -> {
+          writes.make();
+          return shardLogs(cluster, FIRST_THREE);
+        },
+        logs -> logs.stream().allMatch(log -> log.forgotten() > ends.get(log.group())));
+  }
+
+  /** Returns once this node has all that nodes 0 to 2 hold now. A healthy follower may not. */
+  static void awaitWritesOn(TestCluster cluster, int node) throws Exception {
+    Map<Integer, Long> ends = endsOfLogs(cluster);
+    Await.until(
+        "node %d has reached %s".formatted(node, ends),
+        () -> shardLogs(cluster, List.of(node)),
+        logs -> logs.stream().allMatch(log -> log.stored() >= ends.get(log.group())));
+  }
+
+  private static Map<Integer, Long> endsOfLogs(TestCluster cluster) throws IOException {
+    return shardLogs(cluster, FIRST_THREE).stream()
+        .collect(toMap(ReplicaLog::group, ReplicaLog::stored, Math::max));
+  }
+
+  static List<ReplicaLog> shardLogs(TestCluster cluster, List<Integer> nodes) throws IOException {
+    var logs = new ArrayList<ReplicaLog>();
+    for (int node : nodes) {
+      try (var operator = cluster.connectAsOperator(node)) {
+        var state = (Reply.Bulk) operator.call("PIECEWISE", "RECOVER", "WAITING");
+        logs.addAll(Json.read(state.text(), RecoveryState.class).replicas());
+      }
+    }
+    logs.removeIf(log -> log.group() == ReplicaGroup.DIRECTORY);
+    return logs;
   }
 
   static List<Path> filesIn(Path folder) {

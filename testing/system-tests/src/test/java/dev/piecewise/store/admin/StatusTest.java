@@ -35,6 +35,8 @@ class StatusTest {
           status ->
               status.count(Health.UNAVAILABLE) == 2
                   && status.directoryState() == Health.UNAVAILABLE
+                  && status.nodes().get(2).state() != Life.DOWN
+                  && Scenes.noneAwaitsALease(status)
                   && status.shards().stream()
                       .allMatch(shard -> shard.diagnosis().causes().size() == 2));
       var json = cluster.run("status", "--json").json();
