@@ -17,7 +17,7 @@ All of it is advice, but for the decline, which is an ordinary read. So the shar
 
 **Its reach.** A decline must name the first false operation. So a debit waits this way only if nothing but `SET`s and `DEL`s of other keys come before it. Any other queues for its lock.
 
-[Locks with lanes](lock-lanes.md) gave the rule this form. The figures below are of its first one, which refused a debit only once, and only on a row with three holders.
+[Locks with lanes](lock-lanes.md) gave the rule this form, and [an id has since got one place](one-place-for-a-debit.md) in the queue. The figures below are of its first one, which refused a debit only once, and only on a row with three holders.
 
 ## Measured
 
