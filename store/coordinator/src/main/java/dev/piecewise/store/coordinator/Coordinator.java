@@ -60,7 +60,8 @@ public final class Coordinator implements Machine<Object> {
     this.admission = new AdmissionControl(routingTable, deadlines, coordinatorSettings);
     this.hotShards = new HotShards(routingTable);
     this.requestScheduler =
-        new RequestScheduler(routingTable, attemptIdGenerator, admission, coordinatorSettings);
+        new RequestScheduler(
+            routingTable, attemptIdGenerator, admission, deadlines, coordinatorSettings);
     this.forwarder =
         new Forwarder(
             requestScheduler, attemptIdGenerator, admission, hotShards, coordinatorSettings);

@@ -95,6 +95,11 @@ final class DeadlineTracker {
     return nowMillis < wokeUntilMillis;
   }
 
+  /** The elapsed time of this input, if any open request has a deadline. It reads no clock. */
+  long nowMillis() {
+    return nowMillis;
+  }
+
   /** Whether its client awaits no earlier request, so that its time is running. */
   @SuppressWarnings("ReferenceEquality")
   boolean isOldest(OpenRequest open) {

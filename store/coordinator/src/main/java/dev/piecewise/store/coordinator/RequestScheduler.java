@@ -37,6 +37,7 @@ final class RequestScheduler {
   private final RoutingTable routingTable;
   private final AttemptIdGenerator attemptIdGenerator;
   private final AdmissionControl admission;
+  private final DeadlineTracker deadlines;
 
   private final RecoveryPointTracker recoveryPoints = new RecoveryPointTracker();
   private final ShortKeys shortKeys = new ShortKeys();
@@ -55,9 +56,11 @@ final class RequestScheduler {
       RoutingTable routingTable,
       AttemptIdGenerator attemptIdGenerator,
       AdmissionControl admission,
+      DeadlineTracker deadlines,
       CoordinatorSettings coordinatorSettings) {
 
     this.admission = admission;
+    this.deadlines = deadlines;
     this.attemptIdGenerator = attemptIdGenerator;
     this.routingTable = routingTable;
     this.coordinatorSettings = coordinatorSettings;
@@ -198,9 +201,14 @@ final class RequestScheduler {
     runningRequest.resultBytes = shardRound.resultBytes();
     resultBytes += runningRequest.resultBytes;
     runningRequest.roundTicks = 0;
+    runningRequest.roundBeganMillis = deadlines.nowMillis();
     runningRequest.withdrawn = false;
     runningRequest.spansRecovery = false;
     running.put(shardRound.attempt().number(), runningRequest);
+  }
+
+  private long roundMillis(RunningRequest runningRequest) {
+    return deadlines.nowMillis() - runningRequest.roundBeganMillis;
   }
 
   private boolean isOverdueBy(int ticks, RunningRequest runningRequest, Context context) {
@@ -327,6 +335,9 @@ final class RequestScheduler {
       Optional<CommandResult> result = runningRequest.commandHandler.learn(reply);
       if (result.isPresent()) {
         countIfRecorded(runningRequest.open, reply, result.get(), context);
+        if (mayHaveWritten && !runningRequest.open.isCopy) {
+          admission.shedBudget.noteCommit(roundMillis(runningRequest));
+        }
         answer(runningRequest, result.get(), context);
       } else {
         start(runningRequest, context);
@@ -351,7 +362,9 @@ final class RequestScheduler {
    * attempt goes ahead by its age. One that refuses at once is overloaded.
    */
   private void retryIfItQueued(RunningRequest runningRequest, int slot, Context context) {
-    if (runningRequest.roundTicks > coordinatorSettings.resendTicks()
+    int ticks = coordinatorSettings.resendTicks();
+    if ((runningRequest.roundTicks > ticks
+            || roundMillis(runningRequest) > coordinatorSettings.millisOf(ticks))
         && !admission.isSwamped(routingTable.of(slot).shard())) {
       context.mark("retried for a hot key");
       retry(runningRequest, context);
@@ -627,6 +640,9 @@ final class RequestScheduler {
       return;
     }
     context.mark("coordinated");
+    if (OpenRequest.isOutcome(commandResult) && !runningRequest.open.isCopy) {
+      admission.shedBudget.noteOutcome(deadlines.nowMillis());
+    }
     admission.finish(runningRequest.open);
     if (!runningRequest.answered) {
       reply(runningRequest, commandResult, context);

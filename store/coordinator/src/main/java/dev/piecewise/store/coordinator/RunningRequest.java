@@ -28,6 +28,9 @@ final class RunningRequest {
   /** Since the round began or was withdrawn. */
   int roundTicks;
 
+  /** When the round began. Ticks do not count the time for which the thread stood still. */
+  long roundBeganMillis;
+
   /** Whether the round is withdrawn, and the shards have been told. */
   boolean withdrawn;
 

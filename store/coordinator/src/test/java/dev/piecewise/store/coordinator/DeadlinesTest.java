@@ -134,6 +134,20 @@ class DeadlinesTest {
     assertThat(rig.answers).as("a refusal at once is overload").containsExactly(REFUSED);
   }
 
+  /** B2205. */
+  @Test
+  void thatHoldsIfThisThreadStoodStillMeanwhile() {
+    rig.ask(WRITE);
+    Shard.Prepare first = rig.sent(Shard.Prepare.class).getLast();
+    rig.lag(750);
+    vote(first.attempt(), first.part().slot(), Vote.Refused.BUSY);
+
+    assertThat(rig.answers).isEmpty();
+    Shard.Prepare second = rig.sent(Shard.Prepare.class).getLast();
+    sayYes(second.attempt(), second.part());
+    assertThat(rig.answers).singleElement().isInstanceOf(CommandResult.Committed.class);
+  }
+
   @Test
   void aCountGoesOnForAsLongAsShardsAnswer() {
     rig.ask(new Command.CountKeys());

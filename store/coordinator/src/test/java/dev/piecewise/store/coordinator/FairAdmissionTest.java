@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** B290. Shard 0 answers probes, and every write to it waits for its key. */
 class FairAdmissionTest {
   private final Rig rig = new Rig(ShardMap.even(List.of(List.of(0, 1, 2), List.of(3, 4, 5))));
+  private final Map<Integer, List<Shard.Voted>> votesAt = new HashMap<>();
+  private int nowMillis;
 
   @ParameterizedTest
   @ValueSource(strings = {"other", "loader"})
@@ -52,6 +59,38 @@ class FairAdmissionTest {
     assertThat(rig.sent(Shard.Prepare.class))
         .map(prepare -> prepare.part().ops().getFirst().key().utf8())
         .contains("{b}free");
+  }
+
+  /** B2011. Each of the pipeline's requests needs both shards, and waits in the queue of one. */
+  @Test
+  void aPipelineThatComesThroughAnotherShardsQueueDoesNotKeepThisOneStill() {
+    var both = new Command.Run(List.of(new Op.Add(Bytes.of("a"), 1), new Op.Add(Bytes.of("b"), 1)));
+    for (int tag = 0; tag < 6_000; tag++) {
+      rig.tell(new Store.Request(Store.CLIENT.at(9, "loader"), tag, both, true, Rig.FAR_OFF));
+    }
+    voteWithShardZeroBehind(400);
+    add("other", 0, "{b}free");
+
+    assertThat(voteWithShardZeroBehind(200)).contains("{b}free");
+  }
+
+  /** Shard 1 votes after 25 ms, and shard 0 after 90. Returns the first keys of the parts. */
+  private List<String> voteWithShardZeroBehind(int millis) {
+    var keys = new ArrayList<String>();
+    for (int end = nowMillis + millis; nowMillis < end; nowMillis++) {
+      for (Shard.Prepare prepare : rig.sent(Shard.Prepare.class)) {
+        keys.add(prepare.part().ops().getFirst().key().utf8());
+        var yes = new Vote.Yes(List.of(OpResult.DONE));
+        votesAt
+            .computeIfAbsent(
+                nowMillis + (keys.getLast().equals("a") ? 25 : 90), _ -> new ArrayList<>())
+            .add(new Shard.Voted(prepare.attempt(), prepare.part().slot(), yes, Rig.POSITION));
+      }
+      rig.sent.clear();
+      votesAt.getOrDefault(nowMillis, List.of()).forEach(rig::tell);
+      pass(1);
+    }
+    return keys;
   }
 
   @Test

@@ -65,7 +65,7 @@ class GivingWayTest {
   }
 
   @Test
-  void copiesJustAfterAStallHaveTheirClientShedToWhatTheWindowsCanBegin() {
+  void copiesJustAfterAStallHaveTheirClientShed() {
     ask(readOf(LATE));
     sendFor(50, COPY);
     assertThat(share().isShed()).isFalse();

@@ -2,7 +2,9 @@ package dev.piecewise.store.proof.load;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.store.frontend.command.Call;
 import dev.piecewise.store.frontend.connection.Connection;
 import dev.piecewise.store.frontend.connection.ConnectionSettings;
@@ -12,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Supplier;
 
 /**
  * The benchmark's clients, on real {@link Connection}s. They send a request to another node after
@@ -37,7 +40,16 @@ final class Clients {
     }
   }
 
-  private record Try(Wish wish, int count) {}
+  private static final class Try {
+    final Wish wish;
+    final int count;
+    boolean isRefusedAtTheDoor;
+
+    Try(Wish wish) {
+      this.wish = wish;
+      count = wish.tries;
+    }
+  }
 
   /** Whether they resend what is refused. */
   boolean stubborn = true;
@@ -109,6 +121,21 @@ final class Clients {
         });
   }
 
+  /**
+   * From now on transfers and reads share connections of any depth, as in the benchmark, and those
+   * obey their coordinators' {@link ClientShare}s, as real sockets do.
+   */
+  void multiplex(VirtualCluster cluster) {
+    for (int node = 0; node < VirtualCluster.NODES; node++) {
+      forReads.set(node, forTransfers.get(node));
+      for (Socket socket : forTransfers.get(node)) {
+        var client = socket.connection.self().as(Store.CLIENT);
+        socket.share = () -> cluster.coordinators.get(socket.coordinator).shareOf(client);
+        socket.depth = Integer.MAX_VALUE;
+      }
+    }
+  }
+
   private List<Socket> sockets(int node, String kind, int count, int depth) {
     var sockets = new ArrayList<Socket>();
     while (sockets.size() < count) {
@@ -122,14 +149,20 @@ final class Clients {
   private final class Socket implements Machine<Object> {
     final Queue<Try> open = new ArrayDeque<>();
     final int node;
-    final int depth;
+    final Queue<Try> unread = new ArrayDeque<>();
+    final Ref<Store.Request> coordinator;
     final Processors.Host connection;
+    int depth;
+    int taken;
+
+    /** Null if it passes every request on at once. */
+    Supplier<ClientShare> share;
 
     Socket(int node, String name, int thread, int depth) {
       this.node = node;
       this.depth = depth;
       var self = SocketProtocol.SOCKET.at(node, name);
-      var coordinator = Store.COORDINATOR.at(node, Integer.toString(thread));
+      coordinator = Store.COORDINATOR.at(node, Integer.toString(thread));
       processors.add(this, self, thread, List.of(SocketProtocol.SOCKET));
       connection =
           processors.add(
@@ -140,15 +173,36 @@ final class Clients {
     }
 
     void send(Wish wish) {
-      var attempt = new Try(wish, wish.tries);
+      var attempt = new Try(wish);
       open.add(attempt);
       wish.lastNode = node;
       if (owed[node]++ == 0) {
         quietSinceMicros[node] = processors.nowMicros;
       }
-      connection.post(
-          new SocketProtocol.Calls(List.of(wish.call), processors.nowMicros / 1_000), 0);
+      if (share == null) {
+        take(attempt);
+      } else {
+        unread.add(attempt);
+        connection.queue(0, this::read);
+      }
       retry(attempt, SILENCE_MICROS);
+    }
+
+    private void read() {
+      ClientShare now = share.get();
+      while (!unread.isEmpty() && (taken < now.unanswered() || now.isShed())) {
+        if (taken < now.unanswered()) {
+          take(unread.remove());
+        } else {
+          unread.remove().isRefusedAtTheDoor = true;
+        }
+      }
+    }
+
+    private void take(Try attempt) {
+      taken++;
+      connection.post(
+          new SocketProtocol.Calls(List.of(attempt.wish.call), processors.nowMicros / 1_000), 0);
     }
 
     @Override
@@ -157,10 +211,20 @@ final class Clients {
         connection.post(new SocketProtocol.Room(), 0);
         return;
       }
-      Try attempt = open.remove();
+      taken--;
+      settle(open.remove(), respReply instanceof RespReply.Problem);
+      while (!open.isEmpty() && open.peek().isRefusedAtTheDoor) {
+        settle(open.remove(), true);
+      }
+      if (!unread.isEmpty()) {
+        read();
+      }
+    }
+
+    private void settle(Try attempt, boolean isRefused) {
       owed[node]--;
       quietSinceMicros[node] = processors.nowMicros;
-      if (respReply instanceof RespReply.Problem) {
+      if (isRefused) {
         refusals++;
         attempt.wish.finished |= !stubborn;
         retry(attempt, BACK_OFF_MICROS);
