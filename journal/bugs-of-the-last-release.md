@@ -34,7 +34,7 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2008 | `sigterm-during-a-start` | Shows | Shows | Open, with this test |
 | B2009 | `hung-leader-keeps-its-vote` | Passes |  |  |
 | B2010 | `status-is-in-doubt-for-libraries` | Cannot tell | Shows | [Fixed](bug-2010-status-in-doubt.md) |
-| B2011 | `one-pipeline-refuses-other-writes` | Shows |  | Open, with this test |
+| B2011 | `one-pipeline-refuses-other-writes` | Shows |  | [Fixed](bug-2011-one-pipeline-refuses-other-writes.md) |
 | B2014 | `held-key-stalls-the-client payments` | Shows |  | Open, with this test |
 | B2014 | `held-key-stalls-the-client statements` | Shows |  | Open, with the test of another case |
 | B2016 | `slow-link-never-ends` | Shows |  | Open, with this test |

@@ -14,7 +14,7 @@ In the first, single threads were late by 50 to 800 ms. On 4043b8c1, 472 tests p
 | `DefaultSettingsTest.aLongRedissonBatchRunsOnce` | The batch was refused from `counter531` on | The stalls break its assumption. It is about time: a batch must end in the 2.25 s after which a node refuses the rest, lest Redisson resend it. Dozens of stalls fell in that time. Without them it took 0.39 s, in one run. It keeps its one try |
 | `StockClientsTest.jedisWatchLoopsLoseNoUpdate`, both protocols | An `EXEC` on the two contended keys got `-REFUSED` | A race in the test, which is about lost updates. A transfer now begins again after a withdrawal. A prompt refusal or a doubt still fails it. With threads late by 1.55 to 1.8 s, it passed through 26 withdrawals |
 | `SlowNodeTest`, two tests | [They waited in vain](tests-read-for-races.md) for a slow node to be named | The stalls break their assumption that only one node is slow |
-| `StockClientsTest.jedisWatchLoopsLoseNoUpdate`, once, in a second run after its change | A transfer got `-REFUSED` after 0.749 s, which is too soon for a withdrawal | **Not explained** (B2205). The test stays strict. The time is near the stalls' 800 ms, and also near the 750 ms between `callMillis` and `backlogMillis`. Reading found no path for either. The next step is to print the nodes' marks at that failure |
+| `StockClientsTest.jedisWatchLoopsLoseNoUpdate`, once, in a second run after its change | A transfer got `-REFUSED` after 0.749 s, which is too soon for a withdrawal | [Since explained and fixed](bug-2205-a-stalled-thread-refuses-early.md) (B2205). The test stays strict. The time is near the stalls' 800 ms, and also near the 750 ms between `callMillis` and `backlogMillis`. Reading found no path for either. The next step is to print the nodes' marks at that failure |
 
 The tests that were changed afterwards ran again: 142 passed, and that one failed. With threads late by up to 2.5 s, two tests of `HostileClientsTest` lost their one try.
 
