@@ -19,14 +19,22 @@ final class LogBlock {
   private volatile Segment segment;
   private long position;
 
+  /** Null unless it is stored compressed. */
+  private BlockLayout layout;
+
   /** The buffer is a whole number of pages. */
   LogBlock(byte[] buffer) {
     this.buffer = buffer;
   }
 
   static LogBlock storedAt(Segment segment, long position) {
+    return storedAt(segment, position, null);
+  }
+
+  static LogBlock storedAt(Segment segment, long position, BlockLayout layout) {
     var logBlock = new LogBlock(null);
     logBlock.position = position;
+    logBlock.layout = layout;
     logBlock.segment = segment;
     return logBlock;
   }
@@ -53,9 +61,10 @@ final class LogBlock {
   byte[] writeTo(Segment target, long oldestNeeded) throws IOException {
     long start = target.end();
     byte[] written = buffer;
-    target.append(written, length, oldestNeeded);
+    BlockLayout stored = target.append(written, length, oldestNeeded);
     synchronized (this) {
       position = start;
+      layout = stored;
       segment = target;
       buffer = null;
     }
@@ -73,7 +82,9 @@ final class LogBlock {
       }
     }
     try {
-      return segment.read(position + offset, count).array();
+      return layout == null
+          ? segment.read(position + offset, count).array()
+          : layout.read(segment, position, offset, count);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

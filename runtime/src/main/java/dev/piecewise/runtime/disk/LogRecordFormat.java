@@ -65,18 +65,25 @@ final class LogRecordFormat {
     logBlock.append(bytes.array(), 0, bytes.position());
   }
 
+  /** Is told where a write lies in its block. Its owner's part ends where its changes begin. */
+  interface WriteVisitor {
+    void visit(int start, int ownerAt, int ownerLength, int changesAt, int end);
+  }
+
   /** Divides a block's payload where each write begins. It leaves judging the parts to a replay. */
-  static void forEachWrite(byte[] block, int from, int to, BlockFooter.Builder footer) {
+  static void forEachWrite(byte[] block, int from, int to, WriteVisitor visitor) {
     ByteBuffer parts = ByteBuffer.wrap(block, from, to - from);
     while (parts.hasRemaining()) {
       int start = parts.position();
       int ownerAt = start;
       int ownerLength = 0;
+      int changesAt = start;
       try {
         parts.get();
         ownerAt = skipString(parts);
         ownerLength = parts.position() - ownerAt;
         skipString(parts);
+        changesAt = parts.position();
         while (parts.hasRemaining() && block[parts.position()] != OWNER) {
           parts.get();
           skipString(parts);
@@ -85,8 +92,7 @@ final class LogRecordFormat {
       } catch (IllegalArgumentException | BufferUnderflowException _) {
         parts.position(to);
       }
-      int end = parts.position();
-      footer.add(block, ownerAt, ownerLength, end - start, Segment.checksum(block, start, end));
+      visitor.visit(start, ownerAt, ownerLength, changesAt, parts.position());
     }
   }
 

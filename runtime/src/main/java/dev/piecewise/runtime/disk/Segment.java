@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -16,6 +17,8 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -25,11 +28,12 @@ import java.util.zip.CRC32C;
  * cannot harm an earlier one. Its stamp mixes its position with the segment's random salt, so
  * neither what a reused file held before nor a client's bytes can pass for a block.
  *
- * <p>The header is there twice, and a block ends with a {@link BlockFooter}.
+ * <p>The header is there twice, and a block ends with a {@link BlockFooter}. Only a header of
+ * version 4 has a dictionary, with which a {@link LogCompressor} has compressed the writes.
  *
  * <pre>
  * header: checksum(4) version(4) sequence(8) salt(8) end of the previous segment(8)
- *         claim length(4) claim, checksum of the whole header(4)
+ *         claim length(4) claim, dictionary length(4) dictionary, checksum of the whole header(4)
  * block:  stamp(8) checksum(4) payload length(4) oldest segment needed(8) block length(4)
  *         payload, padding, label
  * </pre>
@@ -39,7 +43,8 @@ final class Segment {
   static final int PAGE_BYTES = 4096;
   static final int BLOCK_HEADER_BYTES = 28;
 
-  private static final int FORMAT_VERSION = 3;
+  private static final int PLAIN_VERSION = 3;
+  private static final int COMPRESSED_VERSION = 4;
   private static final int HEADER_BYTES = 32;
   private static final int SECOND_HEADER_AT = PAGE_BYTES / 2;
   private static final int CHECKSUM_AT = 8;
@@ -64,6 +69,15 @@ final class Segment {
   private final long previousEnd;
   private final String claim;
 
+  /** Empty if nothing in it is compressed. */
+  private final byte[] dictionary;
+
+  /** Null if it is only read, or if its log does not compress. */
+  private LogCompressor compressor;
+
+  /** How much longer its blocks would be, had they not been compressed. */
+  private final AtomicLong savedBytes = new AtomicLong();
+
   /** Where the next block goes. */
   private volatile long end = PAGE_BYTES;
 
@@ -73,20 +87,28 @@ final class Segment {
   private final BlockFooter.Builder footers = new BlockFooter.Builder();
 
   private Segment(
-      Path path, FileChannel file, long sequence, long salt, long previousEnd, String claim) {
+      Path path, FileChannel file, long sequence, long salt, long previousEnd, String claim, byte[] dictionary) {
     this.path = path;
     this.file = file;
     this.sequence = sequence;
     this.salt = salt;
     this.previousEnd = previousEnd;
     this.claim = claim;
+    this.dictionary = dictionary;
   }
 
-  /** Makes a new or used file into an empty segment, durably. It is to be moved to a path. */
-  static Segment format(Path spare, Path path, long sequence, long previousEnd, String claim)
+  /**
+   * Makes a new or used file into an empty segment, durably. It is to be moved to a path.
+   *
+   * @param compressor null for none. No earlier segment may be appended to after this
+   */
+  static Segment format(Path spare, Path path, long sequence, long previousEnd, String claim, LogCompressor compressor)
       throws IOException {
+    int room = SECOND_HEADER_AT - HEADER_BYTES - 3 * Integer.BYTES - claim.getBytes(UTF_8).length;
+    byte[] dictionary = compressor == null ? new byte[0] : compressor.nextDictionary(room);
     FileChannel file = FileChannel.open(spare, CREATE, READ, WRITE);
-    var segment = new Segment(path, file, sequence, salts.nextLong(), previousEnd, claim);
+    var segment = new Segment(path, file, sequence, salts.nextLong(), previousEnd, claim, dictionary);
+    segment.compressor = compressor;
     try {
       segment.write(ByteBuffer.wrap(segment.headerPage()), 0);
       segment.force();
@@ -101,9 +123,13 @@ final class Segment {
     byte[] page = new byte[PAGE_BYTES];
     byte[] claimBytes = claim.getBytes(UTF_8);
     ByteBuffer header = ByteBuffer.wrap(page, 0, SECOND_HEADER_AT).position(Integer.BYTES);
-    header.putInt(FORMAT_VERSION).putLong(sequence).putLong(salt).putLong(previousEnd);
+    header.putInt(hasDictionary() ? COMPRESSED_VERSION : PLAIN_VERSION);
+    header.putLong(sequence).putLong(salt).putLong(previousEnd);
     header.putInt(0, checksum(page, Integer.BYTES, HEADER_BYTES));
     header.putInt(claimBytes.length).put(claimBytes);
+    if (hasDictionary()) {
+      header.putInt(dictionary.length).put(dictionary);
+    }
     header.putInt(checksum(page, Integer.BYTES, header.position()));
     System.arraycopy(page, 0, page, SECOND_HEADER_AT, SECOND_HEADER_AT);
     return page;
@@ -132,20 +158,34 @@ final class Segment {
       return null;
     }
     int version = header.getInt();
-    if (version != FORMAT_VERSION) {
+    if (version != PLAIN_VERSION && version != COMPRESSED_VERSION) {
       throw new IOException(
-          "%s is in log format %d, and this version reads only %d"
-              .formatted(path, version, FORMAT_VERSION));
+          "%s is in log format %d, and this version reads only %d and %d"
+              .formatted(path, version, PLAIN_VERSION, COMPRESSED_VERSION));
     }
-    int from = HEADER_BYTES + Integer.BYTES;
-    int length = header.getInt(HEADER_BYTES);
-    if (length < 0
-        || length > header.limit() - from - Integer.BYTES
-        || header.getInt(from + length) != checksum(header.array(), Integer.BYTES, from + length)) {
+    long sequence = header.getLong();
+    long salt = header.getLong();
+    long previousEnd = header.getLong();
+    byte[] claim = nextString(header);
+    byte[] dictionary = version == PLAIN_VERSION ? new byte[0] : nextString(header);
+    if (claim == null
+        || dictionary == null
+        || checksum(header.array(), Integer.BYTES, header.position()) != header.getInt()) {
       return null;
     }
-    String claim = new String(header.array(), from, length, UTF_8);
-    return new Segment(path, file, header.getLong(), header.getLong(), header.getLong(), claim);
+    return new Segment(
+        path, file, sequence, salt, previousEnd, new String(claim, UTF_8), dictionary);
+  }
+
+  /** Null, and nothing is taken, unless it leaves room for four more bytes. */
+  private static byte[] nextString(ByteBuffer header) {
+    int length = header.getInt(header.position());
+    if (length < 0 || length > header.remaining() - 2 * Integer.BYTES) {
+      return null;
+    }
+    byte[] bytes = new byte[header.getInt()];
+    header.get(bytes);
+    return bytes;
   }
 
   boolean hasBothHeaders() throws IOException {
@@ -155,6 +195,18 @@ final class Segment {
 
   String claim() {
     return claim;
+  }
+
+  boolean hasDictionary() {
+    return dictionary.length > 0;
+  }
+
+  byte[] dictionary() {
+    return dictionary;
+  }
+
+  long savedBytes() {
+    return savedBytes.get();
   }
 
   long sequence() {
@@ -269,8 +321,17 @@ final class Segment {
     return new Stored(end, end + block.length, blockFooter.oldestNeeded(), intact, lost);
   }
 
-  /** Moves {@link #end} past the block that was read there. */
-  void pass(Stored block) {
+  /** Hands over a block's intact writes as they were appended, and moves {@link #end} past it. */
+  void replay(Stored block, BiConsumer<LogBlock, ByteBuffer> replay) {
+    if (hasDictionary()) {
+      LogCompressor.Form plain = LogCompressor.expand(block.intact(), dictionary);
+      replay.accept(LogBlock.storedAt(this, block.start(), plain.layout()), plain.payload());
+      savedBytes.addAndGet(
+          plain.payload().remaining() - block.intact().stream().mapToLong(Buffer::remaining).sum());
+    } else {
+      LogBlock logBlock = LogBlock.storedAt(this, block.start());
+      block.intact().forEach(writes -> replay.accept(logBlock, writes));
+    }
     lastRead = block.start();
     end = block.end();
   }
@@ -332,10 +393,26 @@ final class Segment {
     return start > end && start <= page && start % PAGE_BYTES == 0;
   }
 
-  /** Gives a block its header and label, and writes it. Only the array's payload is kept. */
-  void append(byte[] buffer, int length, long oldestNeeded) throws IOException {
+  /** Writes a block. Only the array's payload is kept. Returns null unless it was compressed. */
+  BlockLayout append(byte[] buffer, int length, long oldestNeeded) throws IOException {
+    LogCompressor.Form stored =
+        compressor == null
+            ? new LogCompressor.Form(buffer, length, null)
+            : compressor.compress(buffer, length);
+    store(stored.bytes(), stored.length(), oldestNeeded);
+    savedBytes.addAndGet(length - stored.length());
+    return stored.layout();
+  }
+
+  /** Gives a block its header and label, and writes it. */
+  private void store(byte[] buffer, int length, long oldestNeeded) throws IOException {
     long start = end;
-    LogRecordFormat.forEachWrite(buffer, BLOCK_HEADER_BYTES, length, footers);
+    LogRecordFormat.forEachWrite(
+        buffer,
+        BLOCK_HEADER_BYTES,
+        length,
+        (from, ownerAt, ownerLength, _, to) ->
+            footers.add(buffer, ownerAt, ownerLength, to - from, checksum(buffer, from, to)));
     byte[] label = footers.finish(start, oldestNeeded, stampAt(start));
     int size = padded(length + label.length);
     byte[] block = size <= buffer.length ? buffer : Arrays.copyOf(buffer, size);

@@ -35,6 +35,7 @@ final class SegmentFiles {
   private static final String SPARE = ".spare";
   private static final int LEAST_SPARES = 4;
   private static final int MOST_SPARES = 64;
+  private static final int MOST_SAVED = 3;
 
   /** More than the least spares take at most one part in so many of what is free on the volume. */
   private static final int FREE_BYTES_PER_SPARE_BYTE = 16;
@@ -43,6 +44,10 @@ final class SegmentFiles {
   private final Path folder;
   private final long segmentBytes;
   private final String claim;
+
+  /** Null if this log does not compress. */
+  private final LogCompressor compressor;
+
   private final SyncedEnd syncedEnd;
   private final Deque<Segment> chain = new ConcurrentLinkedDeque<>();
   private final Queue<Path> spares = new ConcurrentLinkedQueue<>();
@@ -54,6 +59,7 @@ final class SegmentFiles {
     this.folder = folder;
     segmentBytes = settings.segmentBytes();
     claim = settings.claim();
+    compressor = settings.compresses() ? new LogCompressor() : null;
     syncedEnd = new SyncedEnd(folder);
   }
 
@@ -69,6 +75,9 @@ final class SegmentFiles {
    */
   void recover(BiConsumer<LogBlock, ByteBuffer> replay) throws IOException {
     DurableFiles.create(folder);
+    if (compressor != null) {
+      Lz4.load(folder);
+    }
     spares.addAll(filesEnding(SPARE));
     openChain();
     for (Segment segment : chain) {
@@ -84,7 +93,9 @@ final class SegmentFiles {
               (segment, _) -> {
                 throw damageAtEndOf(segment);
               });
-      carried = torn == null ? List.of() : torn.intact();
+      if (torn != null) {
+        carried = List.of(LogCompressor.expand(torn.intact(), newest().dictionary()).payload());
+      }
       if (torn == null ? newest().hasBegunBlock() : !torn.lost().isEmpty()) {
         log.warn(
             "The last block of {}, at byte {}, is incomplete. Dropped its writes of {}. That is"
@@ -115,7 +126,7 @@ final class SegmentFiles {
     if (!chain.isEmpty()) {
       Segment.Stored torn = replayChain(replay, (_, block) -> lost.addAll(block.lost()));
       if (torn != null) {
-        replay(newest(), torn, replay);
+        newest().replay(torn, replay);
       }
     }
   }
@@ -139,6 +150,9 @@ final class SegmentFiles {
     }
     if (damage != null) {
       throw damage;
+    }
+    if (chain.stream().anyMatch(Segment::hasDictionary)) {
+      Lz4.load(folder);
     }
     syncedEnd.read();
     if (chain.isEmpty() && syncedEnd.isKnown()) {
@@ -181,7 +195,7 @@ final class SegmentFiles {
           noteWhole(segment.stampAt(block.start()));
         }
         oldestNeeded = Math.max(oldestNeeded, block.oldestNeeded());
-        replay(segment, block, replay);
+        segment.replay(block, replay);
       }
     }
     throw new IllegalStateException("the log has no segment");
@@ -197,13 +211,6 @@ final class SegmentFiles {
   /** One more block may have been written, though its sync did not return. */
   boolean endedWith(long stamp) {
     return lastStamps.contains(stamp);
-  }
-
-  private static void replay(
-      Segment segment, Segment.Stored stored, BiConsumer<LogBlock, ByteBuffer> replay) {
-    LogBlock logBlock = LogBlock.storedAt(segment, stored.start());
-    stored.intact().forEach(writes -> replay.accept(logBlock, writes));
-    segment.pass(stored);
   }
 
   private DamagedDisk damageAtEndOf(Segment segment) {
@@ -224,13 +231,17 @@ final class SegmentFiles {
     syncedEnd.renew(newest().sequence(), newest().end());
   }
 
+  /** However well it compresses, a segment holds only so much for a start to replay. */
   boolean newestIsFull() {
-    return newest().end() >= segmentBytes;
+    return newest().end() >= segmentBytes || newest().savedBytes() >= MOST_SAVED * segmentBytes;
   }
 
-  /** Counts a short segment as a whole one, since its file may be that large. */
+  /**
+   * The size that the log would have without compression. It counts a short segment as a whole one,
+   * since its file may be that large.
+   */
   long totalBytes() {
-    return chain.stream().mapToLong(segment -> Math.max(segmentBytes, segment.end())).sum();
+    return chain.stream().mapToLong(segment -> Math.max(segmentBytes, segment.end()) + segment.savedBytes()).sum();
   }
 
   /** Starts a new segment. The newest must be synced. */
@@ -248,7 +259,7 @@ final class SegmentFiles {
     }
     Segment segment =
         Segment.format(
-            path, pathOf(sequence, LIVE), sequence, previous == null ? 0 : previous.end(), claim);
+            path, pathOf(sequence, LIVE), sequence, previous == null ? 0 : previous.end(), claim, compressor);
     try {
       if (first != null) {
         first.writeTo(segment, oldest().sequence());

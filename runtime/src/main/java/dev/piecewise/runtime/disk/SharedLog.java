@@ -24,11 +24,13 @@ public final class SharedLog implements DiskStore {
    * @param segmentBytes a file takes no more blocks once it is this large
    * @param syncDelay added to every sync, for benchmarks
    * @param claim whose it is; a log with another claim is refused
+   * @param compresses whether writes are compressed once a segment has filled. It takes RocksDB's
+   *     library. Any log reads what was compressed
    * @param onSync is told the nanoseconds that each block took to write and sync
    */
-  public record Settings(long segmentBytes, Duration syncDelay, String claim, LongConsumer onSync) {
+  public record Settings(long segmentBytes, Duration syncDelay, String claim, boolean compresses, LongConsumer onSync) {
     public Settings(long segmentBytes, Duration syncDelay, String claim) {
-      this(segmentBytes, syncDelay, claim, _ -> {});
+      this(segmentBytes, syncDelay, claim, false, _ -> {});
     }
   }
 
