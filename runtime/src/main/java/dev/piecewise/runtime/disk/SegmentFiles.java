@@ -12,11 +12,9 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -50,7 +48,7 @@ final class SegmentFiles {
 
   private final SyncedEnd syncedEnd;
   private final Deque<Segment> chain = new ConcurrentLinkedDeque<>();
-  private final Queue<Path> spares = new ConcurrentLinkedQueue<>();
+  private final Deque<Path> spares = new ConcurrentLinkedDeque<>();
 
   /** The stamps of the last two blocks that were replayed whole. */
   private final Deque<Long> lastStamps = new ArrayDeque<>();
@@ -255,7 +253,8 @@ final class SegmentFiles {
     long sequence = previous == null ? 0 : previous.sequence() + 1;
     Path path = pathOf(sequence, SPARE);
     if (!spares.remove(path) && !spares.isEmpty() && !Files.isRegularFile(path)) {
-      path = spares.remove();
+      // The latest, so that the log goes round as few files as it can.
+      path = spares.removeLast();
     }
     Segment segment =
         Segment.format(
