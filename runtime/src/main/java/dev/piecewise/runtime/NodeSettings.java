@@ -227,7 +227,11 @@ public final class NodeSettings {
 
   SharedLog.Settings sharedLog() {
     return new SharedLog.Settings(
-        LOG_SEGMENT_BYTES, syncDelay, FolderOwnership.ownerOf(id, cluster), true, observer::logSynced);
+        LOG_SEGMENT_BYTES,
+        syncDelay,
+        FolderOwnership.ownerOf(id, cluster),
+        true,
+        observer::logSynced);
   }
 
   RocksStore.Settings rocksDb() {

@@ -45,7 +45,8 @@ final class BlockLayout {
     }
     byte[] compressed = segment.read(storedAt, compressedLength).array();
     byte[] plain = new byte[count];
-    ByteBuffer changes = LogCompressor.expand(compressed, 0, compressedLength, segment.dictionary());
+    ByteBuffer changes =
+        LogCompressor.expand(compressed, 0, compressedLength, segment.dictionary());
     if (from + count > changes.limit()) {
       throw new DamagedDisk("a write in the log has changed since it was written");
     }

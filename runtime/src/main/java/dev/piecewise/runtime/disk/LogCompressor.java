@@ -1,6 +1,8 @@
 package dev.piecewise.runtime.disk;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 
@@ -34,10 +36,12 @@ final class LogCompressor {
    */
   record Form(byte[] bytes, int length, BlockLayout layout) {
     ByteBuffer payload() {
-      return ByteBuffer.wrap(bytes, Segment.BLOCK_HEADER_BYTES, length - Segment.BLOCK_HEADER_BYTES);
+      return ByteBuffer.wrap(
+          bytes, Segment.BLOCK_HEADER_BYTES, length - Segment.BLOCK_HEADER_BYTES);
     }
   }
 
+  private final Path folder;
   private final byte[] samples = new byte[SAMPLES * SAMPLE_BYTES];
   private final BlockLayout layout = new BlockLayout();
   private int sampled;
@@ -47,11 +51,16 @@ final class LogCompressor {
 
   private Lz4 lz4;
 
+  LogCompressor(Path folder) {
+    this.folder = folder;
+  }
+
   /** Draws the dictionary for all later blocks. It is empty while there has been no write. */
-  byte[] nextDictionary(int room) {
-    if (sampled == 0) {
+  byte[] nextDictionary(int room) throws IOException {
+    if (sampled == 0 || room <= 0) {
       return new byte[0];
     }
+    Lz4.load(folder);
     byte[] dictionary = Arrays.copyOf(samples, Math.min(room, samples.length));
     lz4 = new Lz4(dictionary);
     stored = stored == null ? ByteBuffer.allocate(BLOCK_BYTES) : stored;

@@ -87,7 +87,13 @@ final class Segment {
   private final BlockFooter.Builder footers = new BlockFooter.Builder();
 
   private Segment(
-      Path path, FileChannel file, long sequence, long salt, long previousEnd, String claim, byte[] dictionary) {
+      Path path,
+      FileChannel file,
+      long sequence,
+      long salt,
+      long previousEnd,
+      String claim,
+      byte[] dictionary) {
     this.path = path;
     this.file = file;
     this.sequence = sequence;
@@ -102,12 +108,19 @@ final class Segment {
    *
    * @param compressor null for none. No earlier segment may be appended to after this
    */
-  static Segment format(Path spare, Path path, long sequence, long previousEnd, String claim, LogCompressor compressor)
+  static Segment format(
+      Path spare,
+      Path path,
+      long sequence,
+      long previousEnd,
+      String claim,
+      LogCompressor compressor)
       throws IOException {
     int room = SECOND_HEADER_AT - HEADER_BYTES - 3 * Integer.BYTES - claim.getBytes(UTF_8).length;
     byte[] dictionary = compressor == null ? new byte[0] : compressor.nextDictionary(room);
     FileChannel file = FileChannel.open(spare, CREATE, READ, WRITE);
-    var segment = new Segment(path, file, sequence, salts.nextLong(), previousEnd, claim, dictionary);
+    var segment =
+        new Segment(path, file, sequence, salts.nextLong(), previousEnd, claim, dictionary);
     segment.compressor = compressor;
     try {
       segment.write(ByteBuffer.wrap(segment.headerPage()), 0);
@@ -319,6 +332,13 @@ final class Segment {
       at += write.length();
     }
     return new Stored(end, end + block.length, blockFooter.oldestNeeded(), intact, lost);
+  }
+
+  /** A block's intact writes as they were appended. */
+  List<ByteBuffer> plainWritesOf(Stored block) {
+    return hasDictionary()
+        ? List.of(LogCompressor.expand(block.intact(), dictionary).payload())
+        : block.intact();
   }
 
   /** Hands over a block's intact writes as they were appended, and moves {@link #end} past it. */

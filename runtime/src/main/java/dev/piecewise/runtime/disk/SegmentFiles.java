@@ -57,7 +57,7 @@ final class SegmentFiles {
     this.folder = folder;
     segmentBytes = settings.segmentBytes();
     claim = settings.claim();
-    compressor = settings.compresses() ? new LogCompressor() : null;
+    compressor = settings.compresses() ? new LogCompressor(folder) : null;
     syncedEnd = new SyncedEnd(folder);
   }
 
@@ -91,9 +91,7 @@ final class SegmentFiles {
               (segment, _) -> {
                 throw damageAtEndOf(segment);
               });
-      if (torn != null) {
-        carried = List.of(LogCompressor.expand(torn.intact(), newest().dictionary()).payload());
-      }
+      carried = torn == null ? List.of() : newest().plainWritesOf(torn);
       if (torn == null ? newest().hasBegunBlock() : !torn.lost().isEmpty()) {
         log.warn(
             "The last block of {}, at byte {}, is incomplete. Dropped its writes of {}. That is"
@@ -239,7 +237,9 @@ final class SegmentFiles {
    * since its file may be that large.
    */
   long totalBytes() {
-    return chain.stream().mapToLong(segment -> Math.max(segmentBytes, segment.end()) + segment.savedBytes()).sum();
+    return chain.stream()
+        .mapToLong(segment -> Math.max(segmentBytes, segment.end()) + segment.savedBytes())
+        .sum();
   }
 
   /** Starts a new segment. The newest must be synced. */
@@ -258,7 +258,12 @@ final class SegmentFiles {
     }
     Segment segment =
         Segment.format(
-            path, pathOf(sequence, LIVE), sequence, previous == null ? 0 : previous.end(), claim, compressor);
+            path,
+            pathOf(sequence, LIVE),
+            sequence,
+            previous == null ? 0 : previous.end(),
+            claim,
+            compressor);
     try {
       if (first != null) {
         first.writeTo(segment, oldest().sequence());

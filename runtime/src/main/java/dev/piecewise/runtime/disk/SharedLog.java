@@ -28,7 +28,12 @@ public final class SharedLog implements DiskStore {
    *     library. Any log reads what was compressed
    * @param onSync is told the nanoseconds that each block took to write and sync
    */
-  public record Settings(long segmentBytes, Duration syncDelay, String claim, boolean compresses, LongConsumer onSync) {
+  public record Settings(
+      long segmentBytes,
+      Duration syncDelay,
+      String claim,
+      boolean compresses,
+      LongConsumer onSync) {
     public Settings(long segmentBytes, Duration syncDelay, String claim) {
       this(segmentBytes, syncDelay, claim, false, _ -> {});
     }
