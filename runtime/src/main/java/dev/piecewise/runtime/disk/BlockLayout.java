@@ -1,7 +1,6 @@
 package dev.piecewise.runtime.disk;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -12,6 +11,18 @@ import java.util.Arrays;
 final class BlockLayout {
   /** For each write: its changes' plain place, their stored place, their compressed length or 0. */
   private static final int FIELDS = 3;
+
+  /**
+   * The write that a thread expanded last. A log is read in order, and a write has many entries.
+   */
+  private static final class LastRead {
+    final byte[] changes = new byte[LogCompressor.MOST_BYTES];
+    BlockLayout layout;
+    int write;
+    int length;
+  }
+
+  private static final ThreadLocal<LastRead> lastRead = ThreadLocal.withInitial(LastRead::new);
 
   private int[] writes = new int[FIELDS];
   private int size;
@@ -43,15 +54,19 @@ final class BlockLayout {
     if (compressedLength == 0) {
       return segment.read(storedAt + from, count).array();
     }
-    byte[] compressed = segment.read(storedAt, compressedLength).array();
-    byte[] plain = new byte[count];
-    ByteBuffer changes =
-        LogCompressor.expand(compressed, 0, compressedLength, segment.dictionary());
-    if (from + count > changes.limit()) {
+    LastRead last = lastRead.get();
+    if (last.layout != this || last.write != write) {
+      last.layout = null;
+      byte[] compressed = segment.read(storedAt, compressedLength).array();
+      last.length =
+          LogCompressor.expand(compressed, 0, compressedLength, segment.dictionary(), last.changes);
+      last.layout = this;
+      last.write = write;
+    }
+    if (from + count > last.length) {
       throw new DamagedDisk("a write in the log has changed since it was written");
     }
-    changes.get(from, plain);
-    return plain;
+    return Arrays.copyOfRange(last.changes, from, from + count);
   }
 
   private int writeAt(int plainAt) {

@@ -26,8 +26,6 @@ final class LogCompressor {
   private static final int SAMPLES = 5;
 
   private static final int SAMPLE_BYTES = 384;
-  private static final ThreadLocal<byte[]> expanded =
-      ThreadLocal.withInitial(() -> new byte[MOST_BYTES]);
 
   /**
    * A block in one of its two forms, with room for its header.
@@ -110,6 +108,7 @@ final class LogCompressor {
   static Form expand(List<ByteBuffer> writes, byte[] dictionary) {
     var plain = new LogBlock(new byte[Segment.PAGE_BYTES]);
     var layout = new BlockLayout();
+    byte[] changes = new byte[MOST_BYTES];
     for (ByteBuffer view : writes) {
       byte[] block = view.array();
       LogRecordFormat.forEachWrite(
@@ -123,23 +122,24 @@ final class LogCompressor {
               layout.add(plain.append(block, start, end - start) + changesAt - start, changesAt, 0);
               return;
             }
-            ByteBuffer changes = expand(block, storedAt, compressed, dictionary);
+            int count = expand(block, storedAt, compressed, dictionary, changes);
             plain.append(block, start, ownerAt + ownerLength - start);
             plain.append(new byte[Integer.BYTES], 0, Integer.BYTES);
-            layout.add(plain.append(changes.array(), 0, changes.limit()), storedAt, compressed);
+            layout.add(plain.append(changes, 0, count), storedAt, compressed);
           });
     }
     int length = Segment.BLOCK_HEADER_BYTES + plain.payloadBytes();
     return new Form(plain.read(0, length), length, layout.finish());
   }
 
-  /** The changes of one write. They hold until this thread's next call. */
-  static ByteBuffer expand(byte[] compressed, int from, int length, byte[] dictionary) {
-    byte[] changes = expanded.get();
+  /**
+   * Puts the changes of one write into an array of {@link #MOST_BYTES}, and returns their length.
+   */
+  static int expand(byte[] compressed, int from, int length, byte[] dictionary, byte[] changes) {
     int count = Lz4.decompress(compressed, from, length, dictionary, changes);
     if (count < 0) {
       throw new DamagedDisk("a write in the log cannot be decompressed");
     }
-    return ByteBuffer.wrap(changes, 0, count);
+    return count;
   }
 }
