@@ -32,6 +32,7 @@ final class LogCompressor {
    *
    * @param layout null if the two are the same
    */
+  @SuppressWarnings("ArrayRecordComponent") // Forms are never compared.
   record Form(byte[] bytes, int length, BlockLayout layout) {
     ByteBuffer payload() {
       return ByteBuffer.wrap(
