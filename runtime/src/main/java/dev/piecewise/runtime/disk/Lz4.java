@@ -25,34 +25,27 @@ final class Lz4 {
 
   private static final int USUAL_ACCELERATION = 1;
 
-  /** Linked at their first use, which is after {@link #load}. */
-  private static final class Functions {
-    static final MethodHandle LOAD_DICTIONARY =
-        link("LZ4_loadDict", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT));
-    static final MethodHandle RESET =
-        link("LZ4_resetStream_fast", FunctionDescriptor.ofVoid(ADDRESS));
-    static final MethodHandle ATTACH =
-        link("LZ4_attach_dictionary", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS));
-    static final MethodHandle COMPRESS =
-        link(
-            "LZ4_compress_fast_continue",
-            FunctionDescriptor.of(
-                JAVA_INT, ADDRESS, ADDRESS, ADDRESS, JAVA_INT, JAVA_INT, JAVA_INT));
-    static final MethodHandle DECOMPRESS =
-        link(
-            "LZ4_decompress_safe_usingDict",
-            FunctionDescriptor.of(
-                JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT));
+  // Each takes its function's address first, since a node may initialize this class before it has
+  // the library.
+  private static final MethodHandle LOAD_DICTIONARY =
+      link(FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT));
+  private static final MethodHandle RESET = link(FunctionDescriptor.ofVoid(ADDRESS));
+  private static final MethodHandle ATTACH = link(FunctionDescriptor.ofVoid(ADDRESS, ADDRESS));
+  private static final MethodHandle COMPRESS =
+      link(
+          FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, ADDRESS, JAVA_INT, JAVA_INT, JAVA_INT));
+  private static final MethodHandle DECOMPRESS =
+      link(
+          FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT));
 
-    @SuppressWarnings("restricted")
-    private static MethodHandle link(String name, FunctionDescriptor signature) {
-      return Linker.nativeLinker()
-          .downcallHandle(
-              SymbolLookup.loaderLookup().findOrThrow(name),
-              signature,
-              Linker.Option.critical(true));
-    }
-  }
+  private record Addresses(
+      MemorySegment loadDictionary,
+      MemorySegment reset,
+      MemorySegment attach,
+      MemorySegment compress,
+      MemorySegment decompress) {}
+
+  private static volatile Addresses addresses;
 
   /** LZ4 keeps pointers into these, so they are outside the heap. */
   private final MemorySegment dictionary;
@@ -69,26 +62,41 @@ final class Lz4 {
     try {
       int _ =
           (int)
-              Functions.LOAD_DICTIONARY.invokeExact(
-                  dictionaryStream, dictionary, dictionaryBytes.length);
+              LOAD_DICTIONARY.invokeExact(
+                  addresses.loadDictionary(), dictionaryStream, dictionary, dictionaryBytes.length);
     } catch (Throwable failure) {
       throw new IllegalStateException(failure);
     }
   }
 
-  /** Comes before any other use. It links the functions too, so that no sync waits for that. */
+  /** Comes before any other use. */
   static void load(Path folder) throws IOException {
     RocksStore.loadLibrary(folder.toAbsolutePath());
+    SymbolLookup library = SymbolLookup.loaderLookup();
+    addresses =
+        new Addresses(
+            library.findOrThrow("LZ4_loadDict"),
+            library.findOrThrow("LZ4_resetStream_fast"),
+            library.findOrThrow("LZ4_attach_dictionary"),
+            library.findOrThrow("LZ4_compress_fast_continue"),
+            library.findOrThrow("LZ4_decompress_safe_usingDict"));
+    // The first call takes a while to link.
     new Lz4(new byte[1]).compress(new byte[1], 0, 1, new byte[2], 0, 2);
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle link(FunctionDescriptor signature) {
+    return Linker.nativeLinker().downcallHandle(signature, Linker.Option.critical(true));
   }
 
   /** Returns the compressed length, or 0 if that would exceed the room. */
   int compress(byte[] source, int from, int length, byte[] target, int at, int room) {
     try {
-      Functions.RESET.invokeExact(stream);
-      Functions.ATTACH.invokeExact(stream, dictionaryStream);
+      RESET.invokeExact(addresses.reset(), stream);
+      ATTACH.invokeExact(addresses.attach(), stream, dictionaryStream);
       return (int)
-          Functions.COMPRESS.invokeExact(
+          COMPRESS.invokeExact(
+              addresses.compress(),
               stream,
               MemorySegment.ofArray(source).asSlice(from, length),
               MemorySegment.ofArray(target).asSlice(at, room),
@@ -106,7 +114,8 @@ final class Lz4 {
   static int decompress(byte[] source, int from, int length, byte[] dictionary, byte[] target) {
     try {
       return (int)
-          Functions.DECOMPRESS.invokeExact(
+          DECOMPRESS.invokeExact(
+              addresses.decompress(),
               MemorySegment.ofArray(source).asSlice(from, length),
               MemorySegment.ofArray(target),
               length,

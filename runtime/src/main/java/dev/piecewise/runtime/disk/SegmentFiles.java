@@ -74,6 +74,7 @@ final class SegmentFiles {
   void recover(BiConsumer<LogBlock, ByteBuffer> replay) throws IOException {
     DurableFiles.create(folder);
     if (compressor != null) {
+      // Linking takes a while, and no sync shall wait for it.
       Lz4.load(folder);
     }
     spares.addAll(filesEnding(SPARE));

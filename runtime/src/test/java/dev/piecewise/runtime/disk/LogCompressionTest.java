@@ -11,6 +11,8 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -186,6 +188,17 @@ class LogCompressionTest {
     segments.close();
     assertThat(folder.resolve("%016x.spare".formatted(0))).exists();
     assertThat(folder.resolve("%016x.spare".formatted(1))).doesNotExist();
+  }
+
+  /** A node's warm-up initializes every class before any store is opened. */
+  @Test
+  void itsClassesAreInitializedWithoutTheLibrary() throws Exception {
+    URL[] classes = {Lz4.class.getProtectionDomain().getCodeSource().getLocation()};
+    try (var fresh = new URLClassLoader(classes, ClassLoader.getPlatformClassLoader())) {
+      for (Class<?> member : Lz4.class.getNestMembers()) {
+        assertThat(Class.forName(member.getName(), true, fresh)).isNotSameAs(member);
+      }
+    }
   }
 
   /** A log whose second segment is empty, and has a dictionary drawn from the first. */
