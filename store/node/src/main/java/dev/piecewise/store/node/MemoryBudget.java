@@ -45,8 +45,11 @@ final class MemoryBudget {
    */
   final MemoryPool keptLog;
 
-  /** For the commands that a start would have to replay. */
-  final MemoryPool unsaved = new MemoryPool(512 << 20);
+  /**
+   * For the commands that a start would have to replay. It also sets how many bytes the log goes
+   * round, which bears on the time of a sync: see journal/log-footprint.md.
+   */
+  final MemoryPool unsaved = new MemoryPool(256 << 20);
 
   /** For one chunk of a copy from each replica. */
   final MemoryPool chunks = new MemoryPool(4 << 20);

@@ -7,8 +7,8 @@ import org.junit.jupiter.api.Test;
 class MemoryBudgetTest {
   /** {@code PacingTest} shows that a replica saves before it exceeds its share of this. */
   @Test
-  void aStartHasAtMost512MiBToReplayHoweverLargeTheHeap() {
+  void aStartHasAtMost256MiBToReplayHoweverLargeTheHeap() {
     assertThat(new MemoryBudget(64L << 30).unsaved)
-        .hasFieldOrPropertyWithValue("limitBytes", 512L << 20);
+        .hasFieldOrPropertyWithValue("limitBytes", 256L << 20);
   }
 }
