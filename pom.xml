@@ -196,6 +196,7 @@
         <version>8.5.18</version>
       </dependency>
       <dependency>
+        <!-- runtime/disk/Lz4 calls the LZ4 that its native library exports. -->
         <groupId>org.rocksdb</groupId>
         <artifactId>rocksdbjni</artifactId>
         <version>11.8.1</version>

@@ -37,7 +37,7 @@ With all of this release's changes (63457fda9), the device took 7.2 KB a commit 
 |---|---|
 | Syncs up to 5 ms apart in place of 2 | In alternate windows of one run, the writer took 31 to 39 µs against 44 to 55, with half the syncs. But two of five wide windows had a stall, and none of four others. Kept as "log: space a busy log's syncs up to 5 ms apart" |
 | Blocks on boundaries of 512 bytes | A torn write of a 4 KiB sector could then harm the block before |
-| Compressed blocks | A segment shrinks to 28% under zlib. But one flipped bit would cost every replica in the block its log, where today it costs one, and each read of an entry would inflate a block |
+| Compressed blocks | A segment shrinks to 28% under zlib. But one flipped bit would cost every replica in the block its log, where today it costs one, and each read of an entry would inflate a block. [Single writes](log-footprint.md) were compressed later |
 | `O_DIRECT` | The copy into the page cache is only 6 of the writer's 40 µs, and a follower that catches up would be served from the device, on the event loop |
 | A cleaner that waits for rows to die | It copies too little to matter |
 
