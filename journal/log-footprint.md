@@ -37,16 +37,18 @@ The header's two copies now fill their page. One flipped bit or one lost sector 
 
 ## Measured
 
-Before, on a quiet Zen 3 with 10 million accounts, the logs took 6.8 GB, and all of it was written in the last 35 s. Tables added 1.4 GB. The device took 6,835 bytes for a commit, and the log's writer 35 µs of 421.
-A node's log takes 14.7 MB/s, and a save ends about 3.5 s after it is asked for. The rule above then gives the same 6.8 GB, and these:
+Twelve nodes at 41,500 a second on a quiet Zen 3. Each row is one run, and they differ in more than the log: the last two also had new rules for hot accounts, backlogs and merges.
 
-| Calculated | Logs of twelve nodes, GB |
-|---|---|
-| Compression | 4.2 |
-| Saves after 256 MiB of commands in place of 512 | 4.4 |
-| **Both, as shipped** | **2.7** |
-| Both, and flushes at most 2 s apart in place of 6 | 2.2 |
+| | Accounts; time | Logs, GB | The device's bytes for a commit | Log's writer; flushes; tables, µs | A sync beside the load, ms: p99; longest |
+|---|---|---|---|---|---|
+| Before | 10 million; 105 s | 6.8, and 0.5 of spares | 6,835 | 35; 11; 8 | 5.2; 11 |
+| Compression and the latest spare | 1 million; about 60 s, with stalls | 4.1 | | 57, with backlogs | |
+| **As shipped:** those, saves after 256 MiB in place of 512, and flushes at most 2 s apart in place of 6 | 100 million; 450 s | **2.2**, and 0.6 of spares | 5,241: the log 3,489, merges 1,166, flushes 728 | 48; 14; 10 | 6.1; 23 |
 
+The long run had no burst of slow syncs, where [earlier ones](time-on-one-machine.md#the-table) had a p99 of 13 to 18 ms and syncs of up to 236. Its requests had a p99 of 42 ms, and 41 of 45 windows kept the limit.
+So the price is about 13 µs for compression and 5 for sooner saves, and whatever those add to merges, which was not told apart. Tables now write more different bytes than the log does: 3.7 GB in 35 s. The limit of 2,500 bytes is still far.
+
+A node's log takes 14.7 MB/s of plain writes. The rule above, with the wait for a flush, gave 6.8, 4.2 and 2.2 GB for these rows, the last two before they were run. By it, 256 MiB alone gives 4.4, and with compression 2.7.
 Each can be switched in the commit "log: properties that switch each way to a smaller footprint".
 
 ## What went wrong

@@ -61,7 +61,8 @@ public final class RocksStore implements DiskStore {
   /** A busy node flushes less often, since every small file costs each later read and merge. */
   private static final int REST_PER_FLUSH = 50;
 
-  private static final int LONGEST_PAUSES = 6;
+  /** The log keeps all that is written while a flush waits. */
+  private static final int LONGEST_PAUSES = 2;
 
   /** The bounds on one machine's write-back table. A new leader scans it, on an event loop. */
   private static final int LEAST_SHARE_BYTES = 32 << 10;
