@@ -6,6 +6,7 @@
 
 **Fix.** `ScanCutoff` leaves a key out only if most clocks had passed its time before the scan waited for undecided attempts. No later attempt can put that time off, since it would first end the key.
 It lists a key only if its time cannot have passed when the scan came. If a page has a key between the two, the clocks are asked as for a `GET`, and the scan then waits and reads again. The estimate is gone.
+The fix of [B2262](bug-2262-an-overdue-key-stays.md) has since replaced the first rule: a key is left out only once it has ended.
 
 | Not chosen | Why |
 |---|---|

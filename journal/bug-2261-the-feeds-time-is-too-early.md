@@ -8,4 +8,6 @@
 
 **Cost.** After slow first answers, the printed time is later than it need be. The same lines are printed.
 
+**What is left.** Only the present leaders' clocks are measured: [B2263](bug-2263-a-former-leaders-clock.md).
+
 **Test.** `FeedStartTest.theTimeHoldsThoughSlowAnswersHideAClockThatIsFarBehind`.

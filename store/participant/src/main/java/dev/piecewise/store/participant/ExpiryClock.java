@@ -62,11 +62,6 @@ final class ExpiryClock {
     return atMillis < reachedMillis;
   }
 
-  /** The earlier times have passed. */
-  long reachedMillis() {
-    return reachedMillis;
-  }
-
   boolean mayHavePassed(long atMillis, Context context) {
     return atMillis < latestMillis(context);
   }

@@ -50,12 +50,22 @@ final class KeyExpirer {
   private static final int MOST_WAITS = 4;
 
   /** The end of one key, from its plan until it commits or is dropped. */
-  private static final class Ending {
-    final Bytes indexRow;
-    final List<PendingRequest> waiters = new ArrayList<>();
+  static final class Ending {
+    private final Bytes indexRow;
+    private final List<PendingRequest> waiters = new ArrayList<>();
+    private boolean isOver;
+    private boolean isKeyGone;
 
-    Ending(Bytes indexRow) {
+    private Ending(Bytes indexRow) {
       this.indexRow = indexRow;
+    }
+
+    boolean isOver() {
+      return isOver;
+    }
+
+    boolean isKeyGone() {
+      return isKeyGone;
     }
   }
 
@@ -145,9 +155,14 @@ final class KeyExpirer {
   }
 
   void settle(ScanCutoff cutoff, Context context) {
-    context.mark("asked the clocks about a scan");
-    cutoff.ask(context);
-    released.addAll(clock.takeAnswered(context));
+    if (cutoff.hasDoubts()) {
+      context.mark("asked the clocks about a scan");
+      cutoff.ask(context);
+      released.addAll(clock.takeAnswered(context));
+    } else {
+      context.mark("met an overdue key in a scan");
+      cutoff.overdue().forEach(indexRow -> cutoff.await(begin(indexRow)));
+    }
   }
 
   boolean hasWork() {
@@ -235,6 +250,7 @@ final class KeyExpirer {
     VersionedValue cell = rowCache.cell(key);
     if (cell.endMillis() != ExpiryIndex.millisIn(ending.get(key).indexRow)) {
       writePipeline.delete(ending.get(key).indexRow);
+      ending.get(key).isKeyGone = !cell.isPresent();
       finish(key, true);
     } else if (!slotOwnership.owns(Slots.of(key))) {
       // The key is a child's. While its row is here, a recovery may have it handed over again.
@@ -286,7 +302,8 @@ final class KeyExpirer {
   /** It is dropped if an attempt has changed its key since the plan. */
   private void commit(PendingRequest end, Context context) {
     Bytes key = keyOf(end);
-    Bytes indexRow = ending.get(key).indexRow;
+    Ending own = ending.get(key);
+    Bytes indexRow = own.indexRow;
     boolean isAsPlanned = isAsPlanned(end);
     if (isAsPlanned) {
       context.mark("ended a key");
@@ -296,6 +313,7 @@ final class KeyExpirer {
       writePipeline.keepReadsBehind();
       writePipeline.hurry(0);
     }
+    own.isKeyGone = !end.cellOf(key).isPresent();
     finish(key, isAsPlanned);
     shardAdmission.finish(end);
   }
@@ -329,6 +347,7 @@ final class KeyExpirer {
 
   private void finish(Bytes key, boolean isRowGone) {
     Ending done = ending.remove(key);
+    done.isOver = true;
     released.addAll(done.waiters);
     if (!isRowGone) {
       index.keep(done.indexRow);

@@ -49,6 +49,9 @@ final class KeyScans {
     final ScanCutoff cutoff;
     final Deque<AttemptId> awaited;
 
+    /** Null unless it has been read, and waits for its cutoff. */
+    Shard.Keys page;
+
     Waiting(Shard.Request request, ScanCutoff cutoff, List<AttemptId> awaited) {
       this.request = request;
       this.cutoff = cutoff;
@@ -114,7 +117,9 @@ final class KeyScans {
       surveys.remove();
       Shard.Request request = survey.request;
       if (request instanceof Shard.Scan scan) {
-        if (isStillOwned(scan)) {
+        if (survey.page != null && survey.cutoff.isSettled()) {
+          writePipeline.sendOnceConfirmed(scan.client(), survey.page);
+        } else if (isStillOwned(scan) && survey.cutoff.beginPage()) {
           ask(new Page(scan, Math.clamp(scan.limit(), 1, pageRows), survey.cutoff), context);
         }
       } else if (request instanceof Shard.Count(AttemptId attemptId, int slot, var client)
@@ -177,30 +182,25 @@ final class KeyScans {
   }
 
   private static boolean isShown(Disk.Row row, Page page, Context context) {
-    return page.cutoff().shows(((ShardRow.Data) row.value()).cell(), context);
+    return page.cutoff().shows(keyIn(row), ((ShardRow.Data) row.value()).cell(), context);
   }
 
   private void answer(Page page, Shard.Keys keys, Context context) {
-    if (page.cutoff().hasDoubts()) {
+    if (page.cutoff().isSettled()) {
+      writePipeline.sendOnceConfirmed(page.scan().client(), keys);
+    } else {
       keyExpirer.settle(page.cutoff(), context);
       waiting.addFirst(new Waiting(page.scan(), page.cutoff(), List.of()));
-    } else {
-      writePipeline.sendOnceConfirmed(page.scan().client(), keys);
+      waiting.getFirst().page = keys;
     }
   }
 
   private boolean isReady(Waiting survey) {
-    if (survey.cutoff.hasDoubts()) {
-      if (!survey.cutoff.takeAnswer()) {
-        return false;
-      }
-      survey.awaited.addAll(preparedTransactions.awaitedBy(survey.request));
-    }
     while (!survey.awaited.isEmpty()
         && !preparedTransactions.undecided().contains(survey.awaited.peek())) {
       survey.awaited.removeFirst();
     }
-    return survey.awaited.isEmpty();
+    return survey.awaited.isEmpty() && !survey.cutoff.isWaiting();
   }
 
   /** The table shows only committed writes, so it is asked once they all are. */

@@ -69,11 +69,11 @@ class LateCaptureTest {
 
   /** Between its sending and its answer there is a moment at which the scan is right. */
   @ParameterizedTest
-  @ValueSource(ints = {3_600_000, 60, -60, -1_500})
+  @ValueSource(ints = {0, 3_600_000, 60, -60, -1_500})
   void alsoIfTheLeadersClockIsWrong(long leaderBehindMillis) {
     for (long due : dues().toArray()) {
       assertThat(scan(leaderBehindMillis, due, due + 1).isListed()).isFalse();
-      for (long ahead : new long[] {50, 100, 150}) {
+      for (long ahead : new long[] {50, 70, 100, 150}) {
         Scanned scan = scan(leaderBehindMillis, due, due - ahead);
         assertThat(scan).matches(it -> it.isListed() || it.answeredMillis() > due);
       }

@@ -183,7 +183,7 @@ final class HoldChecks {
             .clockReadings(DUE + 1)
             .patience(30_000)
             .finishes("every request is answered", it -> it.only(AnyCoordinator.class).isAnswered())
-            .reachesMark("asked the clocks about a scan")
+            .reachesMark("asked the clocks about a scan", "met an overdue key in a scan")
             .search(Search.deep(STORMY, 100, 400)),
         ShardScenario.of(ROOMY, 3)
             .allRealAndOpen(
