@@ -1,6 +1,6 @@
 # B300: Requests go unanswered, and a backlog can feed itself
 
-**State: open.** [The long runs](long-runs.md) had 990 requests with no answer in 15 s, at 40,000 a second. Two causes are fixed.
+**State: open.** [The long runs](long-runs.md) had 990 requests with no answer in 15 s, at 40,000 a second. One cause is fixed.
 
 **The cause that is known** was found by [a simulation](plan-runs-the-nodes-protocol.md). On 256 shards, each leader asked for another shard's recovery point as it first met that shard. So the questions went on for seconds, and each held a vote back. `BacklogTest` had been given instant fetchers to avoid that.
 
@@ -18,7 +18,6 @@ With a node's real fetchers, all three of its cases failed:
 
 **Test.** `BacklogTest`, `HotAccountsTest` and `ReplyTimeTest` now have real fetchers, and unchanged limits.
 
-**The second cause** was that the door let in over 100 ms of work from clients that resend after 100 ms. So most replies came too late, and copies took the places of new work.
-[The budget is now a rate times a time](shed-budget.md). `BacklogTest.aPauseOfASecondIsWorkedOffAtTheDoor` fails without that, and `ShedBudgetTest` has the rule. [Credit](credit.md) and [several cures for copies](copies.md) had been built before, and lost.
+**Two loops keep a stall going, and both are open.** Late votes narrow the admission windows, and clients' copies take the places of new work. [Credit](credit.md) and [several cures for copies](copies.md) were built, and lost.
 
-**What is open** is listed [there](shed-budget.md#what-is-left).
+**What feeds the copies has since been measured:** the door lets in over 100 ms of work from clients that resend after 100 ms. [A budget of a rate times a time](shed-budget.md) cured that on three nodes. It is not in the product, since a build with it did worse on twelve.

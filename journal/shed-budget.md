@@ -1,10 +1,11 @@
-# The budget of shed clients is a rate times a time
+# A budget of a rate times a time for shed clients: not in the product
 
-This revises [stalls.md](stalls.md). [The manual](../docs/overload.md#the-budget-at-the-door) has the rule.
+**It won on three nodes and in virtual time. A build with it [did worse on twelve](#on-twelve-nodes), so it was taken out.** The budget of [stalls.md](stalls.md) is still the product's.
+The code and its tests are in the commit "coordinator: shed clients share a rate times a time, and not the windows' size (B300)".
 
 **Problem.** [A short stall became an episode of up to 18 s](stall-timeline.md#ten-minutes), with processors idle. On three nodes at about two thirds of their peak, the backlog of a pause of 1 s did not drain at all.
 
-**The door let in three times too much.** With a third of that budget, the same pause is worked off in about 2 s, if the machine has the capacity to spare.
+**There the door lets in three times too much.** With a third of that budget, the same pause is worked off in about 2 s, if the machine has the capacity to spare.
 
 ## How it was measured
 
@@ -72,8 +73,22 @@ A fixed number suits only one machine. By Little's law the right one is the rate
 
 Who is shed has not changed. Bulk loads and clients that never resend are not, and the budget does not apply to them.
 
+## On twelve nodes
+
+256 shards and a million accounts at 41,500 a second, on 32 Zen 3 cores. The build had this budget, B2074's fix, and changes to the log and to merges. It is one audited run, against three of the code before.
+
+| | Before | With all those changes |
+|---|---|---|
+| Back after a pause of 1 s, s | 3.7; 2.8; 2.0 | Over 6, three times; 3.8 |
+| Back after 3 s of slow syncs, s | 1.7; 1.5; 1.0 | Over 6; 5.2; 3.2; 0.0 |
+| Commits in the seconds after the first pause, 1,000s | 52, 68, 41 | 44, 48, 29, 32, 30, 34 |
+
+The budget would explain that plateau. A node does 4,300 requests a second, so it gets about 145. If a reply takes 45 ms, with the socket's rest and the wait for earlier replies, that is 30,000 transfers a second, and the rate then falls further.
+**So the time in the budget must be longer than a reply takes without any queue,** and the quickest commit says too little of that.
+
 ## Wrong guesses
 
+- That three nodes and a simulation without the socket's rests could choose the time for twelve.
 - That the windows were too narrow in an episode. They were ten times their calm size.
 - That the probe for slow syncs had widened them. They were as wide with it turned off, in one run that began in a backlog.
 - That the rule would replace the other exceptions. Early answers and giving way were left as they are, and no trial went without both.

@@ -39,7 +39,6 @@ final class AdmissionControl {
   private static final String BATCH_REFUSED = "refused: batch for a shard without a leader";
 
   final OverdueCalls overdueCalls = new OverdueCalls();
-  final ShedBudget shedBudget;
 
   private final CoordinatorSettings settings;
   private final CoordinatorSettings.Admission limits;
@@ -96,7 +95,6 @@ final class AdmissionControl {
     this.settings = settings;
     limits = settings.admission();
     shed = new ShedClients(limits.shedding());
-    shedBudget = new ShedBudget(settings);
     probe = new QueueProbe(settings);
     transactions = new AdmissionWindow(AdmissionWindow.NO_SHARD, limits.window(), limits.window());
     reads = new AdmissionWindow(AdmissionWindow.NO_SHARD, limits.window(), 2 * limits.window());
@@ -156,9 +154,17 @@ final class AdmissionControl {
 
   ClientShare shareOf(Ref<?> client) {
     return shed.include(client)
-        ? new ClientShare(Math.ceilDiv(shedBudget.requests(), shed.size()), true)
+        ? new ClientShare(Math.ceilDiv(budgetOfShedClients(), shed.size()), true)
         : new ClientShare(
             Math.ceilDiv(limits.admittedWeight() / 2, 1 + deadlines.clients()), false);
+  }
+
+  /**
+   * What the windows can begin at once, and half as much for the time from a first vote to the
+   * reply. More would only wait, until its client had sent a copy to another node.
+   */
+  private int budgetOfShedClients() {
+    return transactions.permits() * 3 / 2 + reads.permits() + forwards.permits();
   }
 
   /** Returns the request if it may begin now. If not, it may yet come from {@link #next}. */
@@ -258,7 +264,6 @@ final class AdmissionControl {
 
   /** A transaction turned out to have been sent before. */
   void metCopy(OpenRequest open) {
-    open.isCopy = true;
     shed.noteCopy(open.request.client());
     if (deadlines.hasJustWoken()) {
       // The backlog is as old as the stall, and most of it is still in the sockets.
@@ -292,7 +297,6 @@ final class AdmissionControl {
     if (open.permits == null || open.isSweep()) {
       return;
     }
-    shedBudget.noteDistance(settings.millisOf(distanceTicks(shard)));
     if (!open.hasHadAVote) {
       open.hasHadAVote = true;
       AdmissionWindow first = firstWindowOf(open);

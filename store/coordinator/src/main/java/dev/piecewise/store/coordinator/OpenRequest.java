@@ -73,9 +73,6 @@ final class OpenRequest {
 
   boolean hasHadAVote;
 
-  /** Whether it has turned out to have been sent before. */
-  boolean isCopy;
-
   /** Whether it has let a small request have its turn. */
   boolean hasYielded;
 
@@ -131,7 +128,8 @@ final class OpenRequest {
   }
 
   void reply(CommandResult result, Context context) {
-    hasOutcome = isOutcome(result);
+    hasOutcome =
+        !(result instanceof CommandResult.TryAgain || result instanceof CommandResult.InDoubt);
     if (origin == null) {
       context.send(request.client(), new Store.Reply(request.tag(), result));
     } else {
@@ -139,10 +137,6 @@ final class OpenRequest {
           origin.request().origin(),
           new Forwarding.Reply(origin.request().name(), result, origin.advice()));
     }
-  }
-
-  static boolean isOutcome(CommandResult result) {
-    return !(result instanceof CommandResult.TryAgain || result instanceof CommandResult.InDoubt);
   }
 
   boolean isBatch() {

@@ -335,9 +335,6 @@ final class RequestScheduler {
       Optional<CommandResult> result = runningRequest.commandHandler.learn(reply);
       if (result.isPresent()) {
         countIfRecorded(runningRequest.open, reply, result.get(), context);
-        if (mayHaveWritten && !runningRequest.open.isCopy) {
-          admission.shedBudget.noteCommit(roundMillis(runningRequest));
-        }
         answer(runningRequest, result.get(), context);
       } else {
         start(runningRequest, context);
@@ -640,9 +637,6 @@ final class RequestScheduler {
       return;
     }
     context.mark("coordinated");
-    if (OpenRequest.isOutcome(commandResult) && !runningRequest.open.isCopy) {
-      admission.shedBudget.noteOutcome(deadlines.nowMillis());
-    }
     admission.finish(runningRequest.open);
     if (!runningRequest.answered) {
       reply(runningRequest, commandResult, context);

@@ -65,7 +65,7 @@ class GivingWayTest {
   }
 
   @Test
-  void copiesJustAfterAStallHaveTheirClientShed() {
+  void copiesJustAfterAStallHaveTheirClientShedToWhatTheWindowsCanBegin() {
     ask(readOf(LATE));
     sendFor(50, COPY);
     assertThat(share().isShed()).isFalse();

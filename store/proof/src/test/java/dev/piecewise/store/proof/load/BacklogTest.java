@@ -41,17 +41,6 @@ class BacklogTest {
     assertThat(bank.waitMillis(0.99, fault + 2_000, 400)).isLessThan(50);
   }
 
-  /** B300. The pause leaves a second's transfers, and few of them are taken twice. */
-  @Test
-  void aPauseOfASecondIsWorkedOffAtTheDoor() {
-    bank.clients.multiplex(bank.cluster);
-    bank.run(RATE, 1_500);
-    bank.processors.freeze(1_000);
-    long end = bank.run(RATE, 4_500) + 1_000;
-    assertThat(bank.processors.marks.get("met a copy")).isLessThan((long) (0.75 * RATE));
-    assertThat(bank.waitMillis(0.99, end + 2_500, 900)).isLessThan(50);
-  }
-
   @Test
   void stubbornClientsOfferFarTooMuch() {
     bank.run(RATE, 500);

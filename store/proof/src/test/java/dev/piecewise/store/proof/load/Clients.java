@@ -2,9 +2,7 @@ package dev.piecewise.store.proof.load;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
-import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.store.Store;
-import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.store.frontend.command.Call;
 import dev.piecewise.store.frontend.connection.Connection;
 import dev.piecewise.store.frontend.connection.ConnectionSettings;
@@ -14,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Supplier;
 
 /**
  * The benchmark's clients, on real {@link Connection}s. They send a request to another node after
@@ -40,16 +37,7 @@ final class Clients {
     }
   }
 
-  private static final class Try {
-    final Wish wish;
-    final int count;
-    boolean isRefusedAtTheDoor;
-
-    Try(Wish wish) {
-      this.wish = wish;
-      count = wish.tries;
-    }
-  }
+  private record Try(Wish wish, int count) {}
 
   /** Whether they resend what is refused. */
   boolean stubborn = true;
@@ -121,21 +109,6 @@ final class Clients {
         });
   }
 
-  /**
-   * From now on transfers and reads share connections of any depth, as in the benchmark, and those
-   * obey their coordinators' {@link ClientShare}s, as real sockets do.
-   */
-  void multiplex(VirtualCluster cluster) {
-    for (int node = 0; node < VirtualCluster.NODES; node++) {
-      forReads.set(node, forTransfers.get(node));
-      for (Socket socket : forTransfers.get(node)) {
-        var client = socket.connection.self().as(Store.CLIENT);
-        socket.share = () -> cluster.coordinators.get(socket.coordinator).shareOf(client);
-        socket.depth = Integer.MAX_VALUE;
-      }
-    }
-  }
-
   private List<Socket> sockets(int node, String kind, int count, int depth) {
     var sockets = new ArrayList<Socket>();
     while (sockets.size() < count) {
@@ -149,20 +122,14 @@ final class Clients {
   private final class Socket implements Machine<Object> {
     final Queue<Try> open = new ArrayDeque<>();
     final int node;
-    final Queue<Try> unread = new ArrayDeque<>();
-    final Ref<Store.Request> coordinator;
+    final int depth;
     final Processors.Host connection;
-    int depth;
-    int taken;
-
-    /** Null if it passes every request on at once. */
-    Supplier<ClientShare> share;
 
     Socket(int node, String name, int thread, int depth) {
       this.node = node;
       this.depth = depth;
       var self = SocketProtocol.SOCKET.at(node, name);
-      coordinator = Store.COORDINATOR.at(node, Integer.toString(thread));
+      var coordinator = Store.COORDINATOR.at(node, Integer.toString(thread));
       processors.add(this, self, thread, List.of(SocketProtocol.SOCKET));
       connection =
           processors.add(
@@ -173,36 +140,15 @@ final class Clients {
     }
 
     void send(Wish wish) {
-      var attempt = new Try(wish);
+      var attempt = new Try(wish, wish.tries);
       open.add(attempt);
       wish.lastNode = node;
       if (owed[node]++ == 0) {
         quietSinceMicros[node] = processors.nowMicros;
       }
-      if (share == null) {
-        take(attempt);
-      } else {
-        unread.add(attempt);
-        connection.queue(0, this::read);
-      }
-      retry(attempt, SILENCE_MICROS);
-    }
-
-    private void read() {
-      ClientShare now = share.get();
-      while (!unread.isEmpty() && (taken < now.unanswered() || now.isShed())) {
-        if (taken < now.unanswered()) {
-          take(unread.remove());
-        } else {
-          unread.remove().isRefusedAtTheDoor = true;
-        }
-      }
-    }
-
-    private void take(Try attempt) {
-      taken++;
       connection.post(
-          new SocketProtocol.Calls(List.of(attempt.wish.call), processors.nowMicros / 1_000), 0);
+          new SocketProtocol.Calls(List.of(wish.call), processors.nowMicros / 1_000), 0);
+      retry(attempt, SILENCE_MICROS);
     }
 
     @Override
@@ -211,20 +157,10 @@ final class Clients {
         connection.post(new SocketProtocol.Room(), 0);
         return;
       }
-      taken--;
-      settle(open.remove(), respReply instanceof RespReply.Problem);
-      while (!open.isEmpty() && open.peek().isRefusedAtTheDoor) {
-        settle(open.remove(), true);
-      }
-      if (!unread.isEmpty()) {
-        read();
-      }
-    }
-
-    private void settle(Try attempt, boolean isRefused) {
+      Try attempt = open.remove();
       owed[node]--;
       quietSinceMicros[node] = processors.nowMicros;
-      if (isRefused) {
+      if (respReply instanceof RespReply.Problem) {
         refusals++;
         attempt.wish.finished |= !stubborn;
         retry(attempt, BACK_OFF_MICROS);

@@ -2,7 +2,6 @@ package dev.piecewise.store.proof.load;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Machine;
-import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
@@ -28,7 +27,6 @@ final class VirtualCluster {
   final Processors processors;
   final ShardMap map =
       ShardMap.even(IntStream.range(0, SHARDS).mapToObj(VirtualCluster::nodesOf).toList());
-  final Map<Ref<?>, Coordinator> coordinators = new HashMap<>();
   private final List<Group> groups = new ArrayList<>();
 
   VirtualCluster(double slowness, Map<Bytes, VersionedValue> cells) {
@@ -58,7 +56,6 @@ final class VirtualCluster {
       for (int thread = 0; thread < Processors.THREADS_IN_A_NODE; thread++) {
         var address = Store.COORDINATOR.at(node, Integer.toString(thread));
         var coordinator = new Coordinator(map, CoordinatorSettings.production());
-        coordinators.put(address, coordinator);
         processors.add(coordinator, address, thread, Coordinator.INTERFACES);
       }
     }
