@@ -42,7 +42,8 @@ The tests below failed so, and pass so now. No assertion has changed, and none o
 | `StatusTest.itSaysWhy…`, `RecoverTest.anOldCopyOfALostLog…` | They read the cure just after a start. A node answers before it has a lease, and until then the cure is to wait | The late lease | They first wait for a status in which no node lacks one |
 | `LocalRestartTest`, two tests of a move | They sent the order once and ignored the reply. A directory without a leader drops it | The directory's followers paused for 1 s: no move began. Only the first test was tried so | They send it again under its id until the move has begun |
 
-About 140 other tests of restarts, recovery and witnesses passed on that build, most of them with three or all four delays.
+About 170 other tests of restarts, recovery and witnesses passed on that build, most of them with three or all four delays.
+The changed tests then passed once plainly and once with late threads. Only the first two rows also ran with paused JVMs and disks, and passed.
 
 Two races stay, since neither could be shown:
 
