@@ -54,7 +54,9 @@ final class KeyExpirer {
     private final Bytes indexRow;
     private final List<PendingRequest> waiters = new ArrayList<>();
     private boolean isOver;
-    private boolean isKeyGone;
+
+    /** The key as the end left it. Null until then, or if it was dropped. */
+    private VersionedValue left;
 
     private Ending(Bytes indexRow) {
       this.indexRow = indexRow;
@@ -64,8 +66,12 @@ final class KeyExpirer {
       return isOver;
     }
 
-    boolean isKeyGone() {
-      return isKeyGone;
+    Bytes key() {
+      return ExpiryIndex.keyIn(indexRow);
+    }
+
+    Optional<VersionedValue> left() {
+      return Optional.ofNullable(left);
     }
   }
 
@@ -250,7 +256,7 @@ final class KeyExpirer {
     VersionedValue cell = rowCache.cell(key);
     if (cell.endMillis() != ExpiryIndex.millisIn(ending.get(key).indexRow)) {
       writePipeline.delete(ending.get(key).indexRow);
-      ending.get(key).isKeyGone = !cell.isPresent();
+      ending.get(key).left = cell;
       finish(key, true);
     } else if (!slotOwnership.owns(Slots.of(key))) {
       // The key is a child's. While its row is here, a recovery may have it handed over again.
@@ -313,7 +319,7 @@ final class KeyExpirer {
       writePipeline.keepReadsBehind();
       writePipeline.hurry(0);
     }
-    own.isKeyGone = !end.cellOf(key).isPresent();
+    own.left = end.cellOf(key);
     finish(key, isAsPlanned);
     shardAdmission.finish(end);
   }

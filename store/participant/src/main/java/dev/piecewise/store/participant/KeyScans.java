@@ -118,7 +118,9 @@ final class KeyScans {
       Shard.Request request = survey.request;
       if (request instanceof Shard.Scan scan) {
         if (survey.page != null && survey.cutoff.isSettled()) {
-          writePipeline.sendOnceConfirmed(scan.client(), survey.page);
+          List<Bytes> keys = survey.cutoff.withoutEnded(survey.page.keys());
+          writePipeline.sendOnceConfirmed(
+              scan.client(), new Shard.Keys(scan.attempt(), keys, survey.page.next()));
         } else if (isStillOwned(scan) && survey.cutoff.beginPage()) {
           ask(new Page(scan, Math.clamp(scan.limit(), 1, pageRows), survey.cutoff), context);
         }
@@ -155,7 +157,7 @@ final class KeyScans {
     }
     var keys = new ArrayList<Bytes>();
     for (Disk.Row row : rows) {
-      if (RowKeys.cursorIn(row.key()) < next && isShown(row, page, context)) {
+      if (RowKeys.cursorIn(row.key()) < next && mayShow(row, page, context)) {
         keys.add(keyIn(row));
       }
     }
@@ -165,7 +167,7 @@ final class KeyScans {
   private void readRange(List<Disk.Row> rows, Context context) {
     Shard.Scan scan = scanning.scan();
     if (isStillOwned(scan)) {
-      range.found(rows, row -> isShown(row, scanning, context));
+      range.found(rows, row -> mayShow(row, scanning, context));
       Optional<Shard.Keys> page = range.page();
       if (page.isEmpty()) {
         context.send(context.self(Table.REPLICA), range.nextQuery(leadership));
@@ -181,8 +183,8 @@ final class KeyScans {
     scanning = null;
   }
 
-  private static boolean isShown(Disk.Row row, Page page, Context context) {
-    return page.cutoff().shows(keyIn(row), ((ShardRow.Data) row.value()).cell(), context);
+  private static boolean mayShow(Disk.Row row, Page page, Context context) {
+    return page.cutoff().mayShow(keyIn(row), ((ShardRow.Data) row.value()).cell(), context);
   }
 
   private void answer(Page page, Shard.Keys keys, Context context) {

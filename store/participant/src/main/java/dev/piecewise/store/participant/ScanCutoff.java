@@ -5,15 +5,17 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Tells which keys a scan leaves out as overdue. If a page has a key that may be overdue, the
- * clocks are asked, and it is read again. It is answered only once the keys that it leaves out have
- * ended, since an overdue key can still stay: an attempt may have put its time off, a hold may keep
- * its money, and the next leader may hear slower clocks.
+ * clocks are asked, and it is read again. Its overdue keys are then ended, and those that are gone
+ * are left out. One can stay: an attempt may have put its time off, a client may have set it again,
+ * or a hold may keep its money.
  */
 final class ScanCutoff {
-  /** After so many reads whose overdue keys did not all go, the client has to ask again. */
+  /** After so many reads whose overdue keys were not all settled, the client has to ask again. */
   private static final int MOST_FAILURES = 4;
 
   private final ExpiryClock clock;
@@ -39,29 +41,41 @@ final class ScanCutoff {
     this.clock = clock;
   }
 
-  /** The answer counts only once it {@linkplain #isSettled is settled}. */
-  boolean shows(Bytes key, VersionedValue cell, Context context) {
+  /** Whether the key goes into the page, until that {@linkplain #isSettled is settled}. */
+  boolean mayShow(Bytes key, VersionedValue cell, Context context) {
     if (!cell.isPresent()) {
-      return false;
-    }
-    if (clock.hasPassed(cell.endMillis())) {
-      overdue.add(ExpiryIndex.rowOf(cell.endMillis(), key));
       return false;
     }
     if (cell.endMillis() < liveFromMillis) {
       liveFromMillis = Math.min(liveFromMillis, clock.latestMillis(context));
     }
-    if (cell.endMillis() < liveFromMillis) {
+    if (clock.hasPassed(cell.endMillis())) {
+      overdue.add(ExpiryIndex.rowOf(cell.endMillis(), key));
+    } else if (cell.endMillis() < liveFromMillis) {
       doubts.add(cell.endMillis());
     }
     return true;
   }
 
-  /** Whether the page may be answered as it was read. */
+  /** Whether the page may be answered without another read. */
   boolean isSettled() {
     return !hasDoubts()
         && endings.size() == overdue.size()
-        && endings.stream().allMatch(KeyExpirer.Ending::isKeyGone);
+        && endings.stream().allMatch(it -> it.left().filter(this::isGoneOrLive).isPresent());
+  }
+
+  private boolean isGoneOrLive(VersionedValue cell) {
+    return !cell.isPresent() || cell.endMillis() >= liveFromMillis;
+  }
+
+  /** Only once it is settled. */
+  List<Bytes> withoutEnded(List<Bytes> keys) {
+    Set<Bytes> ended =
+        endings.stream()
+            .filter(it -> !it.left().orElseThrow().isPresent())
+            .map(KeyExpirer.Ending::key)
+            .collect(Collectors.toSet());
+    return keys.stream().filter(key -> !ended.contains(key)).toList();
   }
 
   boolean hasDoubts() {

@@ -66,8 +66,33 @@ class OverdueScanTest {
     assertThat(scanOnceOverdue(isRange)).containsAll(KEYS);
   }
 
+  /** B2290. Each is set again 2 ms after its time, which is less than a commit takes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keysThatEndAndAreSetAgainDoNotHoldAPageUp(boolean isRange) {
+    Bytes lasting = Bytes.of("{b}lasting");
+    store.run(new Op.Add(lasting, 1));
+    for (int turn = 0; turn < 60_000; turn++) {
+      Bytes key = KEYS.get(turn % KEYS.size());
+      store.simulation.after(100L * turn, () -> setBriefly(key));
+    }
+    store.simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(scan(isRange)).contains(lasting).doesNotHaveDuplicates();
+  }
+
+  private void setBriefly(Bytes key) {
+    long nowMillis = store.simulation.contextOf(SimulatedStore.SELF).clockMillis();
+    var ops = Subtransaction.of(new Op.Add(key, 1), new Op.ExpireAt(key, nowMillis + 18));
+    store.transact(List.of(ops), _ -> {});
+  }
+
   private List<Bytes> scanOnceOverdue(boolean isRange) {
     store.simulation.clocksAheadMillis = HOUR;
+    return scan(isRange);
+  }
+
+  private List<Bytes> scan(boolean isRange) {
     if (isRange) {
       return store.scanRange(PREFIX, KeyRanges.START, 1_000).keys();
     }
