@@ -46,15 +46,27 @@ public final class StaticObjects {
     Agent.install();
   }
 
-  /** Whoever got an object from a class has initialized that, so no other needs a look. */
+  /** Whoever got an object from a class has begun to initialize that. No other needs a look. */
   public boolean contains(Object object) {
     if (!reached.contains(object) && asked.add(object)) {
+      List<Class<?>> initializing = initializingOnThisThread();
       Agent.userClasses()
-          .filter(type -> !walked.contains(type) && Agent.isInitialized(type))
+          .filter(type -> !walked.contains(type))
+          .filter(type -> Agent.isInitialized(type) || initializing.contains(type))
           .toList()
           .forEach(this::walk);
     }
     return reached.contains(object);
+  }
+
+  private static List<Class<?>> initializingOnThisThread() {
+    return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+        .walk(
+            frames ->
+                frames
+                    .filter(frame -> frame.getMethodName().equals("<clinit>"))
+                    .<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
+                    .toList());
   }
 
   private void walk(Class<?> type) {

@@ -1,7 +1,9 @@
 package dev.piecewise.checker.traps;
 
 import static dev.piecewise.checker.traps.Toy.A;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Monitor;
@@ -76,6 +78,19 @@ class PlanConstantsTest extends Trap {
     Piece checked = till(new Flag());
     assertHolds(check(checked));
     Plan.named("plan").about(till(new Flag())).by(check(checked)).verify();
+  }
+
+  private static final class Eager {
+    static final Flag LEFT = new Flag();
+    static final Flag RIGHT = new Flag();
+    static final String REFUSAL =
+        String.valueOf(
+            catchThrowable(Plan.named("plan").about(till(LEFT)).by(check(till(RIGHT)))::verify));
+  }
+
+  @Test
+  void norThatTheirClassIsStillBeingInitialized() {
+    assertThat(Eager.REFUSAL).contains("till");
   }
 
   record Sees(Flag flag) implements Monitor {
