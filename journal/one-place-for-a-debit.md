@@ -17,6 +17,14 @@ Five cores for all processes, without the optimizing compiler, and 20 s for each
 | **Short accounts** | **558 / 1.5** | **579 / 1.9** | **672 / 1.8** |
 
 The study had measured 4,911 / 10.1 for the old code, on another machine.
+At 30 ms there is no valid run on real processes yet: on three cores that others were using, rich accounts too had a p99 of 1.4 to 14 s. In virtual time it is 255 ms, against 150 for rich accounts with another seed.
+
+On a 32-core EPYC, at 41,500 transfers a second on a million accounts, one run each:
+
+| | p50 / p99, ms | CPU for a commit, µs | Until the p99 is back after two pauses of 1 s, and after slow syncs, s |
+|---|---|---|---|
+| Before | 13 / 37 | 440 | 2.9, 1.5, 1.4 |
+| Now | 13 / 38 | 441 | 1.7, 1.9, 0.2 |
 
 ## Ranked in virtual time
 
@@ -60,4 +68,5 @@ A dump of the hottest row at every patrol showed why: its barrier stayed about 3
 
 The bound is a few drains, and a drain takes about six round trips. It is no fixed time.
 At round trips of 100 ms, with clients that still resend after 100, rich accounts have a p99 of 2.8 s in virtual time. Short ones then have 8.4 s, and 6 of 22,000 requests had no answer in 15 s.
-With one account in every transfer, at 1,000 a second, the p99 is 0.8 s at 30 ms and 3 to 5 s at 50. All were answered.
+With one account in every transfer, at 1,000 a second, the p99 is 0.8 to 1.8 s at 30 ms and 3 to 5 s at 50. All were answered.
+The old code had 5.6 to 7.2 s and 9 s there, and rich accounts have 0.3 and 1.3.
