@@ -14,4 +14,5 @@ That path was found by reading. The failed run kept no marks, so it is not prove
 
 **Cost.** After a stall, a shard that really is overloaded gets one more attempt of each request.
 
-**Test.** `DeadlinesTest.thatHoldsIfThisThreadStoodStillMeanwhile` fails without the fix.
+**Test.** `DeadlinesTest.thatHoldsIfThisThreadStoodStillMeanwhile` fails without the fix. The test that showed the bug then ran twelve times under stalls of 550 to 800 ms, and no transfer was refused early.
+Its last `MGET`, which it sends once and does not time, was refused in one of those runs. Two such stalls in a row outlast a request's 1.5 s.

@@ -20,4 +20,4 @@ With a node's real fetchers, all three of its cases failed:
 
 **Two loops keep a stall going, and both are open.** Late votes narrow the admission windows, and clients' copies take the places of new work. [Credit](credit.md) and [several cures for copies](copies.md) were built, and lost.
 
-**What feeds the copies has since been measured:** the door lets in over 100 ms of work from clients that resend after 100 ms. [A budget of a rate times a time](shed-budget.md) cured that on three nodes. It is not in the product, since a build with it did worse on twelve.
+**What feeds the copies has since been measured on three nodes:** the door lets in over 100 ms of work from clients that resend after 100 ms. [A budget of a rate times a time](shed-budget.md) cured that there, and lost on twelve nodes, so it is not in the product.

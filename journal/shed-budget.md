@@ -1,6 +1,6 @@
 # A budget of a rate times a time for shed clients: not in the product
 
-**It won on three nodes and in virtual time. A build with it [did worse on twelve](#on-twelve-nodes), so it was taken out.** The budget of [stalls.md](stalls.md) is still the product's.
+**It won on three nodes and in virtual time. It [lost on twelve](#on-twelve-nodes), and was taken out.** The budget of [stalls.md](stalls.md) is still the product's.
 The code and its tests are in the commit "coordinator: shed clients share a rate times a time, and not the windows' size (B300)".
 
 **Problem.** [A short stall became an episode of up to 18 s](stall-timeline.md#ten-minutes), with processors idle. On three nodes at about two thirds of their peak, the backlog of a pause of 1 s did not drain at all.
@@ -75,15 +75,16 @@ Who is shed has not changed. Bulk loads and clients that never resend are not, a
 
 ## On twelve nodes
 
-256 shards and a million accounts at 41,500 a second, on 32 Zen 3 cores. The build had this budget, B2074's fix, and changes to the log and to merges. It is one audited run, against three of the code before.
+256 shards and a million accounts at 41,500 a second, on one host with 32 Zen 3 cores and no stolen time. Each row is one cluster.
 
-| | Before | With all those changes |
-|---|---|---|
-| Back after a pause of 1 s, s | 3.7; 2.8; 2.0 | Over 6, three times; 3.8 |
-| Back after 3 s of slow syncs, s | 1.7; 1.5; 1.0 | Over 6; 5.2; 3.2; 0.0 |
-| Commits in the seconds after the first pause, 1,000s | 52, 68, 41 | 44, 48, 29, 32, 30, 34 |
+| | Back after two pauses, s | After slow syncs | Resends, millions | Commits in the seconds after the first pause, 1,000s |
+|---|---|---|---|---|
+| The code before | 2.9; 1.5 | 1.4 | 3.2 | 48, 61, 53, 41 |
+| With B2074's fix | 1.7; 1.9 | 0.2 | 2.1 | 60, 61, 40 |
+| With this budget | 5.7; 3.3 | 4.4 | 8.5 | 32, 55, 46, 48, 49, 52 |
+| With both, and other merges | Over 8, twice | 0.2 | 18.7 | 46, 41, 38, 40, 32, 35, 29 |
 
-The budget would explain that plateau. A node does 4,300 requests a second, so it gets about 145. If a reply takes 45 ms, with the socket's rest and the wait for earlier replies, that is 30,000 transfers a second, and the rate then falls further.
+No counts were kept there, but arithmetic explains the last row. A node does 4,300 requests a second, so it gets about 145. If a reply takes 45 ms, with the socket's rest and the wait for earlier replies, that is 30,000 transfers a second, and the rate then falls further.
 **So the time in the budget must be longer than a reply takes without any queue,** and the quickest commit says too little of that.
 
 ## Wrong guesses
