@@ -87,6 +87,16 @@ Who is shed has not changed. Bulk loads and clients that never resend are not, a
 No counts were kept there, but arithmetic explains the last row. A node does 4,300 requests a second, so it gets about 145. If a reply takes 45 ms, with the socket's rest and the wait for earlier replies, that is 30,000 transfers a second, and the rate then falls further.
 **So the time in the budget must be longer than a reply takes without any queue,** and the quickest commit says too little of that.
 
+A least time bears that out. These are one audited cluster each, on another such host, with all of the release's other changes. The switches are in the commit "coordinator: switches for the least time in the budget of shed clients".
+
+| | Back after two pauses, s | After slow syncs | Resends, millions |
+|---|---|---|---|
+| The old budget. **Kept** | 3.8; 2.8 | 0.1 | 2.4 |
+| Rate × at least 60 ms | 2.6; 2.3 | 0.0 | 3.0 |
+| Rate × at least 80 ms | 3.3; 2.3 | 0.2 | 3.2 |
+
+They differ by no more than two runs of the same code do. The one of 60 ms also halves the copies in virtual time, and is the next to try: in turn with the old budget, five pauses each, on twelve nodes and on three.
+
 ## Wrong guesses
 
 - That three nodes and a simulation without the socket's rests could choose the time for twelve.
