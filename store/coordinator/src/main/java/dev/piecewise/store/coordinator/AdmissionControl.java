@@ -156,7 +156,7 @@ final class AdmissionControl {
 
   ClientShare shareOf(Ref<?> client) {
     return shed.include(client)
-        ? new ClientShare(Math.ceilDiv(shedBudget.requests(), shed.size()), true)
+        ? new ClientShare(Math.ceilDiv(ShedBudget.OLD ? transactions.permits() * 3 / 2 + reads.permits() + forwards.permits() : shedBudget.requests(), shed.size()), true)
         : new ClientShare(
             Math.ceilDiv(limits.admittedWeight() / 2, 1 + deadlines.clients()), false);
   }

@@ -79,6 +79,10 @@ final class AdmissionWindow {
     return halfPermits < 2 * NARROW_TIMES_LEAST * least;
   }
 
+  int permits() {
+    return halfPermits / 2;
+  }
+
   boolean hasRoom() {
     return 2 * inUse < halfPermits;
   }

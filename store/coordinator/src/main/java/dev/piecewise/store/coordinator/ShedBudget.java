@@ -18,6 +18,9 @@ final class ShedBudget {
   /** A transaction may need a second round, and a reply waits for the earlier ones. */
   private static final int COMMITS_IN_A_REPLY = 2;
 
+  private static final int FLOOR = Integer.getInteger("shed.floor", 0);
+  static final boolean OLD = Boolean.getBoolean("shed.old");
+
   private final boolean isNeeded;
   private final int least;
   private final long periodMillis;
@@ -47,7 +50,7 @@ final class ShedBudget {
   }
 
   int requests() {
-    long replyMillis = Math.max(queueMillis + COMMITS_IN_A_REPLY * commitMillis, distanceMillis);
+    long replyMillis = Math.max(FLOOR, Math.max(queueMillis + COMMITS_IN_A_REPLY * commitMillis, distanceMillis));
     return Math.clamp(perSecond * replyMillis / 1_000, least, Integer.MAX_VALUE);
   }
 
