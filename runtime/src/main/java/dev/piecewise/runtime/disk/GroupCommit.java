@@ -1,5 +1,6 @@
 package dev.piecewise.runtime.disk;
 
+import dev.piecewise.machine.Trial;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -162,6 +163,9 @@ final class GroupCommit {
     oldestWritten = batch.oldestNeeded();
     segment.force();
     onBlockSynced.accept(stamp);
+    if (Trial.SYNC.on()) {
+      Thread.sleep(Trial.SYNC.get());
+    }
     if (syncDelay.isPositive()) {
       Thread.sleep(syncDelay);
     }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator;
 
+import dev.piecewise.machine.Trial;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Op;
@@ -76,6 +77,7 @@ final class AdmissionControl {
 
   private int permitsOfAShard;
   private int lookUps;
+  private double copyShare;
   private int admittedWeight;
   private int waitingWeight;
 
@@ -154,7 +156,7 @@ final class AdmissionControl {
 
   ClientShare shareOf(Ref<?> client) {
     return shed.include(client)
-        ? new ClientShare(Math.ceilDiv(budgetOfShedClients(), shed.size()), true)
+        ? new ClientShare(Math.ceilDiv(budgetOfShedClients(), shed.size()) + (Trial.OUTCOMES.on() ? deadlines.answeredAhead(client) : 0), true)
         : new ClientShare(
             Math.ceilDiv(limits.admittedWeight() / 2, 1 + deadlines.clients()), false);
   }
@@ -164,11 +166,12 @@ final class AdmissionControl {
    * reply. More would only wait, until its client had sent a copy to another node.
    */
   private int budgetOfShedClients() {
-    return transactions.permits() * 3 / 2 + reads.permits() + forwards.permits();
+    return transactions.permits() * Trial.BUDGET.get() / 100 + reads.permits() + forwards.permits();
   }
 
   /** Returns the request if it may begin now. If not, it may yet come from {@link #next}. */
   OpenRequest offer(OpenRequest open, Context context) {
+    open.offeredMillis = context.elapsedMillis();
     deadlines.opened(open, context);
     openBytes += open.memoryBytes;
     if (open.deadline.hasPassed(context)) {
@@ -266,7 +269,10 @@ final class AdmissionControl {
       // The backlog is as old as the stall, and most of it is still in the sockets.
       shed.noteBacklog(open.request.client());
     }
-    int perCopy = limits.shedding().lookUpsPerCopy();
+    open.wasACopy = true;
+    Trial.Count.copy.add(1);
+    copyShare += 1.0 / 64;
+    int perCopy = Trial.LOOKUPS.get();
     lookUps = Math.min(lookUps + perCopy, COPIES_REMEMBERED * perCopy);
   }
 
@@ -274,6 +280,10 @@ final class AdmissionControl {
    * Whether a transaction that begins now is likely enough to be a copy to look its id up first.
    */
   boolean spendLookUp() {
+    copyShare -= copyShare / 64;
+    if (Trial.LOOKPCT.on()) {
+      return copyShare * 100 > Trial.LOOKPCT.get();
+    }
     boolean isLikely = lookUps > 0;
     lookUps -= isLikely ? 1 : 0;
     return isLikely;
@@ -298,12 +308,14 @@ final class AdmissionControl {
       open.hasHadAVote = true;
       AdmissionWindow first = firstWindowOf(open);
       noteFirstVote(first, shard, ticks, context);
+      first.noteFlow(ticks, open.wasACopy, context.elapsedMillis());
       releaseIfHeld(first, open);
     }
     for (int index = 0; index < open.permits.size(); index++) {
       if (open.permits.get(index).shard == shard) {
         AdmissionWindow window = open.permits.remove(index);
         window.noteVote(ticks <= longestWaitTicks(shard), mostPermitsOf(window, context));
+        window.noteFlow(ticks, open.wasACopy, context.elapsedMillis());
         release(window, open);
         return;
       }
@@ -337,7 +349,7 @@ final class AdmissionControl {
     int timelyTicks =
         window == forwards
             ? 2 * longestWaitTicks(shard)
-            : Math.max(limits.timelyTicks() + distanceTicks(shard), unavoidableTicks * 3 / 2);
+            : Math.max(Trial.TIMELY.get() + distanceTicks(shard), unavoidableTicks * 3 / 2);
     boolean isTimely =
         ticks <= timelyTicks || (window != forwards && waitedOnlyForDisks(voter, ticks, context));
     boolean isForgiven =
@@ -430,7 +442,7 @@ final class AdmissionControl {
   /** Whether an admitted request has held up the later replies to a shed client for long enough. */
   boolean holdsUpAShedClient(OpenRequest open, int ticks) {
     // It may take a check of the stamp, a lookup and a vote. With less time none could ever end.
-    return ticks >= limits.shedding().answerTicks() + 3 * delayTicks
+    return ticks >= (Trial.ANSWER.on() ? Trial.ANSWER.get() : limits.shedding().answerTicks() + 3 * delayTicks)
         && shed.include(open.request.client());
   }
 
@@ -438,10 +450,18 @@ final class AdmissionControl {
   void findRequestsInTheWay() {
     shed.findRequestsInTheWay(
         deadlines,
-        Math.max(limits.shedding().giveWayTicks(), limits.timelyTicks() + 1 + 3 * delayTicks));
+        Trial.GIVE.on() ? Trial.GIVE.get() : Math.max(limits.shedding().giveWayTicks(), limits.timelyTicks() + 1 + 3 * delayTicks));
   }
 
   void tick(Context context) {
+    Trial.Count.ticks.add(1);
+    Trial.Count.permits.add(transactions.permits());
+    Trial.Count.inUse.add(transactions.inUse());
+    Trial.Count.shed.add(shed.size());
+    Trial.Count.waiting.add(waitingWeight);
+    Trial.Count.shardQ.add(congested.size());
+    Trial.Count.delay.add(10 * delayTicks);
+    Trial.Count.running.add(admittedWeight);
     shed.tick();
     congested.removeIf(shard -> windowOf(shard).isEmpty());
     if (waitingWeight == 0) {
@@ -451,7 +471,7 @@ final class AdmissionControl {
     ticksWithoutAVote = Math.min(ticksWithoutAVote + 1, settings.quietTicks() + delayTicks);
     for (AdmissionWindow window : windowsWithQueues()) {
       window.tick();
-      if (window.backlogTicks() >= limits.shedding().backlogTicks()) {
+      if (window.backlogTicks() >= Trial.BACKLOG.get()) {
         window.waitingClients().forEach(shed::noteBacklog);
       }
       window.removeOldestIf(
@@ -481,7 +501,7 @@ final class AdmissionControl {
   /** One that began with no time left would only take the place of one that has some. */
   private boolean hasWaitedTooLong(OpenRequest open, AdmissionWindow window, Context context) {
     int ticks = window.ticksWaitedBy(open);
-    return (ticks >= limits.shedding().waitTicks() && shed.include(open.request.client()))
+    return (ticks >= Trial.WAIT.get() && shed.include(open.request.client()))
         || (open.holdsUpAnswers && (window.isForAShard() || window == forwards))
         || Math.min(ticks, window.ticksSinceServed()) >= settings.patienceTicks()
         || open.deadline.hasPassedBy(-settings.millisOf(settings.resendTicks()), context);
@@ -634,6 +654,7 @@ final class AdmissionControl {
   private void refuse(OpenRequest open, String why, Context context) {
     finish(open);
     context.mark(why);
+    Trial.Count.queue.add(1);
     open.reply(new CommandResult.TryAgain(), context);
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator;
 
+import dev.piecewise.machine.Trial;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import java.util.ArrayDeque;
@@ -80,11 +81,37 @@ final class AdmissionWindow {
   }
 
   int permits() {
-    return halfPermits / 2;
+    return Math.max(floor(), halfPermits / 2);
   }
 
   boolean hasRoom() {
-    return 2 * inUse < halfPermits;
+    return 2 * inUse < halfPermits || inUse < floor();
+  }
+
+  int inUse() {
+    return inUse;
+  }
+
+  private int little;
+  private int votes;
+  private long sinceMillis;
+  private double votesPerMilli;
+  private double delayMillis;
+
+  void noteFlow(int voteTicks, boolean isCopy, long nowMillis) {
+    votes += isCopy ? 0 : 1;
+    delayMillis += (Math.min(10 * voteTicks + 5, Trial.A.on() ? Trial.A.get() : 100) - delayMillis) / 16;
+    if (nowMillis - sinceMillis >= 250) {
+      double latest = (double) votes / (nowMillis - sinceMillis);
+      votesPerMilli += (latest - votesPerMilli) / (latest > votesPerMilli ? 8 : 32);
+      votes = 0;
+      sinceMillis = nowMillis;
+    }
+    little = (int) (Trial.LITTLE.get() * votesPerMilli * delayMillis / 100);
+  }
+
+  private int floor() {
+    return Math.max(little, isForAShard() ? Trial.SHARDFLOOR.get() : least < 16 ? 0 : idle > least ? Trial.FLOOR.get() / 4 : Trial.FLOOR.get());
   }
 
   boolean isUnused() {

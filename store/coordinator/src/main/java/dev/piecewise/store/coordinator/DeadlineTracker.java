@@ -127,6 +127,14 @@ final class DeadlineTracker {
     return found;
   }
 
+  int answeredAhead(Ref<?> client) {
+    int count = 0;
+    for (OpenRequest open : byClient.getOrDefault(client, new ArrayDeque<>(0))) {
+      count += open.answered ? 1 : 0;
+    }
+    return count;
+  }
+
   boolean isLate(OpenRequest open) {
     return open.deadline.hasPassedAt(nowMillis);
   }

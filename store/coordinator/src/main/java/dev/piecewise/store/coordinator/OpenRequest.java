@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator;
 
+import dev.piecewise.machine.Trial;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
@@ -72,6 +73,8 @@ final class OpenRequest {
   List<AdmissionWindow> permits;
 
   boolean hasHadAVote;
+  boolean wasACopy;
+  long offeredMillis;
 
   /** Whether it has let a small request have its turn. */
   boolean hasYielded;
@@ -130,6 +133,12 @@ final class OpenRequest {
   void reply(CommandResult result, Context context) {
     hasOutcome =
         !(result instanceof CommandResult.TryAgain || result instanceof CommandResult.InDoubt);
+    long ms = context.elapsedMillis() - offeredMillis;
+    if (hasOutcome) {
+      (hasId() ? Trial.Count.txns : Trial.Count.reads).add(1);
+      (hasId() ? Trial.Count.txnMs : Trial.Count.readMs).add(ms);
+      (hasId() ? Trial.Count.txnLate : Trial.Count.readLate).add(ms > 80 ? 1 : 0);
+    }
     if (origin == null) {
       context.send(request.client(), new Store.Reply(request.tag(), result));
     } else {

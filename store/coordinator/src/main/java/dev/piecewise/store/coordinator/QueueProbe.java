@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator;
 
+import dev.piecewise.machine.Trial;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.shard.Shard;
 
@@ -41,7 +42,7 @@ final class QueueProbe {
     if (hint.shard() == askedShard) {
       askedShard = NO_SHARD;
       long nowMillis = context.elapsedMillis();
-      boolean isPrompt = nowMillis - askedAtMillis <= promptMillis && hint.leader() == hint.node();
+      boolean isPrompt = nowMillis - askedAtMillis <= Trial.PROBE.get() && hint.leader() == hint.node();
       noQueueUntilMillis = isPrompt ? nowMillis + 5 * periodMillis : Long.MIN_VALUE;
     }
   }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator;
 
+import dev.piecewise.machine.Trial;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -88,7 +89,10 @@ final class RequestScheduler {
     if (open.hasId() && admission.spendLookUp()) {
       context.mark("admitted while clients resend");
       commandHandler.expectTwin();
+      Trial.Count.look.add(1);
     }
+    (open.hasId() ? Trial.Count.txn : Trial.Count.read).add(1);
+    Trial.Count.admitMs.add(context.elapsedMillis() - open.offeredMillis);
     return new RunningRequest(open, commandHandler, attemptIdGenerator.age(context));
   }
 
@@ -266,7 +270,7 @@ final class RequestScheduler {
     }
     if (voted.vote() instanceof Vote.Known
         || (!(voted.vote() instanceof Vote.Refused) && !runningRequest.commandHandler.isWary())) {
-      admission.voted(runningRequest.open, voter.shard(), runningRequest.ticks, context);
+      admission.voted(runningRequest.open, voter.shard(), Trial.ROUND.on() ? runningRequest.roundTicks : runningRequest.ticks, context);
     }
   }
 
@@ -302,6 +306,7 @@ final class RequestScheduler {
     } else if (reply instanceof Shard.Voted(_, int slot, Vote.Refused taken, _)
         && runningRequest.commandHandler.takesRefusal(slot, taken)) {
       context.mark("went on with a debit");
+      Trial.Count.funds.add(1);
       start(runningRequest, context);
     } else if (reply instanceof Shard.Voted(_, int slot, Vote.Refused refusal, _)) {
       switch (refusal) {
@@ -362,6 +367,7 @@ final class RequestScheduler {
 
   private void retry(RunningRequest runningRequest, Context context) {
     context.mark("retried");
+    Trial.Count.retry.add(1);
     runningRequest.commandHandler.expectTwin();
     if (runningRequest.conflicts < coordinatorSettings.eagerRetries()) {
       runningRequest.conflicts++;
@@ -399,7 +405,7 @@ final class RequestScheduler {
       if (admission.holdsUpAShedClient(runningRequest.open, runningRequest.ticks)) {
         context.mark("answered a shed client early");
         answerEarly(runningRequest, context);
-      } else if (runningRequest.open.holdsUpAnswers && awaitsALateShard(runningRequest)) {
+      } else if (runningRequest.open.holdsUpAnswers && (Trial.GIVE.on() || awaitsALateShard(runningRequest))) {
         context.mark(GAVE_WAY);
         answerEarly(runningRequest, context);
       }
@@ -423,6 +429,7 @@ final class RequestScheduler {
 
   /** Only for requests that are safe to send again, whatever becomes of this one. */
   private void answerEarly(RunningRequest runningRequest, Context context) {
+    Trial.Count.early.add(1);
     admission.answeredEarly(runningRequest.open);
     reply(
         runningRequest,

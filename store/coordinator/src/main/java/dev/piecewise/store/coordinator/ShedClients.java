@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator;
 
+import dev.piecewise.machine.Trial;
 import dev.piecewise.machine.Ref;
 import java.util.HashMap;
 import java.util.Map;
@@ -52,7 +53,7 @@ final class ShedClients {
   }
 
   private boolean isAnsweredEarly(Resender resender) {
-    return resender.copies == settings.copies() && resender.heldUpTicks == settings.heldUpTicks();
+    return resender.copies == settings.copies() && (Trial.GIVE.on() || resender.heldUpTicks == settings.heldUpTicks());
   }
 
   void noteCopy(Ref<?> client) {
@@ -102,6 +103,9 @@ final class ShedClients {
   }
 
   private void shed(Resender resender) {
+    if (!Trial.SHED.on()) {
+      return;
+    }
     size += resender.isShed ? 0 : 1;
     resender.isShed = true;
   }

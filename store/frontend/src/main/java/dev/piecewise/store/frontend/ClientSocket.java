@@ -1,5 +1,6 @@
 package dev.piecewise.store.frontend;
 
+import dev.piecewise.machine.Trial;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.net.Endpoints;
 import dev.piecewise.runtime.net.Transport;
@@ -122,6 +123,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean answeringItself;
   private boolean owesRoom;
   private boolean resting;
+  private boolean refuseOlder;
 
   /** Null unless the node is stopping. */
   private OrderlyClose closing;
@@ -318,7 +320,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       reportMemory();
     }
     if (requestBacklog.hasRefusedEnough() && requestBacklog.takeNeedToRest()) {
-      restFor(REST_AFTER_REFUSING_NANOS);
+      restFor(Trial.REST.get() * 1_000_000L);
     }
   }
 
@@ -329,6 +331,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
             ? share.get()
             : ClientShare.UNLIMITED);
     requestBacklog.nextArrivedAt(since);
+    if (Trial.NEWEST.on() && requestBacklog.isShed() && evictedTransaction == null && requestBacklog.room() > 0 && library.hasTimer() == false) {
+      refuseOlder = true;
+    }
     for (RespRequest respRequest; takesRequests() && (respRequest = nextToParse(in)) != null; ) {
       if (evictedTransaction != null) {
         evictedTransaction.add(respRequest);
@@ -360,6 +365,25 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Parsing would be most of a refusal's cost, and a backlog comes round ten times a second. */
   private RespRequest nextToParse(ByteBuf in) {
+    if (refuseOlder && reader.isBetweenRequests()) {
+      refuseOlder = false;
+      var kinds = new java.util.ArrayList<Refusal>();
+      reader.skipAllOf(Refusal.USUAL_COMMANDS, in.duplicate(), kind -> kinds.add(Refusal.USUAL.get(kind)));
+      int excess = kinds.size() - requestBacklog.room();
+      if (excess > 0) {
+        ByteBuf older = in.readSlice((int) ((long) in.readableBytes() * excess / kinds.size()));
+        kinds.clear();
+        reader.skipAllOf(Refusal.USUAL_COMMANDS, older, kind -> kinds.add(Refusal.USUAL.get(kind)));
+        in.readerIndex(in.readerIndex() - older.readableBytes());
+        Trial.Count.door.add(kinds.size());
+        if (requestBacklog.isEmpty()) {
+          kinds.forEach(_ -> requestBacklog.noteRefusedAtOnce());
+          var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(Refusal.linesOf(kinds)));
+        } else {
+          kinds.forEach(requestBacklog::refuse);
+        }
+      }
+    }
     if (evictedTransaction == null && requestBacklog.isShedding()) {
       int[] counts = new int[Refusal.USUAL.size()];
       reader.skipAllOf(
@@ -380,7 +404,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void noteRefusals(List<Bytes> words, Refusal refusal, int count) {
-
+    Trial.Count.door.add(count);
     clientSession.requests().shed(words, refusal.problem(), count);
   }
 
@@ -397,7 +421,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private void restWhileCongested() {
     resting = false;
     if (requestBacklog.takeNeedToRest()) {
-      restFor(REST_AFTER_REFUSING_NANOS);
+      restFor(Trial.REST.get() * 1_000_000L);
     } else if (channel.isActive() && shared.congested().getAsBoolean()) {
       restFor(CONGESTION_POLL_NANOS);
     }
@@ -802,6 +826,12 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
             .access()
             .shown(oldest.screened, Refusal.inPlaceOf(respReply, oldest.request, library));
     clientSession.requests().answered(shown);
+    if (!(respReply instanceof RespReply.Problem)) {
+      long ms = InputAge.clockOf(channel).getAsLong() - oldest.arrivedMillis;
+      Trial.Count.out.add(1);
+      Trial.Count.outMs.add(ms);
+      Trial.Count.outLate.add(ms > 90 ? 1 : 0);
+    }
     List<Refusal> refusals = requestBacklog.answered(respReply);
     if (requestBacklog.isEmpty() && !requestBacklog.isInsideMulti()) {
       clientSession.access().noteIdle();

@@ -1,5 +1,6 @@
 package dev.piecewise.store.frontend;
 
+import dev.piecewise.machine.Trial;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.coordinator.ClientShare;
@@ -119,12 +120,24 @@ final class RequestBacklog {
     last.refusalsAfter.add(refusal);
   }
 
+  boolean isShed() {
+    return share.isShed() && !insideMulti;
+  }
+
+  int room() {
+    return share.unanswered() - size();
+  }
+
+  void noteRefusedAtOnce() {
+    refusedSinceRest++;
+  }
+
   void noteRefusalsSent(long latestArrivalMillis) {
     refusedAtMillis = latestArrivalMillis;
   }
 
   boolean hasRefusedEnough() {
-    return refusedSinceRest / REFUSALS_PER_PLACE >= share.unanswered();
+    return refusedSinceRest / Trial.REFUSALS.get() >= share.unanswered();
   }
 
   /** Whether anything was refused since the last call. */
