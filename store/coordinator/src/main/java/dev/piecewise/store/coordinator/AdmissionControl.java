@@ -77,6 +77,7 @@ final class AdmissionControl {
 
   private int permitsOfAShard;
   private int lookUps;
+  final DoorBudget budget = new DoorBudget();
   private double copyShare;
   private int admittedWeight;
   private int waitingWeight;
@@ -166,6 +167,12 @@ final class AdmissionControl {
    * reply. More would only wait, until its client had sent a copy to another node.
    */
   private int budgetOfShedClients() {
+    if (Trial.T.on()) {
+      return budget.requests();
+    }
+    if (Trial.FIXED.on()) {
+      return Trial.FIXED.get();
+    }
     return transactions.permits() * Trial.BUDGET.get() / 100 + reads.permits() + forwards.permits();
   }
 
@@ -455,6 +462,8 @@ final class AdmissionControl {
 
   void tick(Context context) {
     Trial.Count.ticks.add(1);
+    Trial.Count.budget.add(budgetOfShedClients());
+    Trial.Count.base.add(budget.base());
     Trial.Count.permits.add(transactions.permits());
     Trial.Count.inUse.add(transactions.inUse());
     Trial.Count.shed.add(shed.size());

@@ -75,6 +75,7 @@ final class OpenRequest {
   boolean hasHadAVote;
   boolean wasACopy;
   long offeredMillis;
+  long admittedMillis;
 
   /** Whether it has let a small request have its turn. */
   boolean hasYielded;

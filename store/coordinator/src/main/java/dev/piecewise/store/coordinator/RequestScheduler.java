@@ -85,13 +85,14 @@ final class RequestScheduler {
   /** An admitted request, ready to {@link #start}. */
   RunningRequest prepare(OpenRequest open, Context context) {
     CommandHandler commandHandler =
-        CommandHandler.of(open.request.command(), coordinatorSettings, shortKeys);
+        CommandHandler.of(Trial.RICH.on() && open.request.command() instanceof Command.RunOnce once ? new Command.RunOnce(once.id(), once.deadlineMillis(), once.ops().stream().map(op -> op instanceof dev.piecewise.store.contracts.ops.Op.Add add && add.delta() < 0 ? new dev.piecewise.store.contracts.ops.Op.Add(add.key(), add.delta(), -1_000_000_000L) : op).toList()) : open.request.command(), coordinatorSettings, shortKeys);
     if (open.hasId() && admission.spendLookUp()) {
       context.mark("admitted while clients resend");
       commandHandler.expectTwin();
       Trial.Count.look.add(1);
     }
     (open.hasId() ? Trial.Count.txn : Trial.Count.read).add(1);
+    open.admittedMillis = context.elapsedMillis();
     Trial.Count.admitMs.add(context.elapsedMillis() - open.offeredMillis);
     return new RunningRequest(open, commandHandler, attemptIdGenerator.age(context));
   }
@@ -331,6 +332,12 @@ final class RequestScheduler {
       }
       Optional<CommandResult> result = runningRequest.commandHandler.learn(reply);
       if (result.isPresent()) {
+        if (!runningRequest.open.wasACopy) {
+          admission.budget.noteOutcome(context.elapsedMillis());
+          if (shardRound.mayWrite()) {
+            admission.budget.noteVote((int) (context.elapsedMillis() - runningRequest.open.admittedMillis));
+          }
+        }
         countIfRecorded(runningRequest.open, reply, result.get(), context);
         answer(runningRequest, result.get(), context);
       } else {
@@ -411,7 +418,9 @@ final class RequestScheduler {
       }
     }
 
-    if (runningRequest.shardRound instanceof QuorumCheck && isLateBatch(runningRequest)) {
+    if (Trial.END.on() && runningRequest.answered && !(runningRequest.shardRound instanceof CommitRound) && (Trial.END.get() > 1 || runningRequest.commandHandler.isWary() || !runningRequest.open.hasId())) {
+      giveUp(runningRequest, endRound(runningRequest, context).mayWrite(), context);
+    } else if (runningRequest.shardRound instanceof QuorumCheck && isLateBatch(runningRequest)) {
       context.mark("refused a batch for a silent shard");
       giveUp(runningRequest, endRound(runningRequest, context).mayWrite(), context);
     } else if (!runningRequest.withdrawn && isOverdueBy(0, runningRequest, context)) {
@@ -430,6 +439,9 @@ final class RequestScheduler {
   /** Only for requests that are safe to send again, whatever becomes of this one. */
   private void answerEarly(RunningRequest runningRequest, Context context) {
     Trial.Count.early.add(1);
+    Trial.Count.eAge.add(context.elapsedMillis() - runningRequest.open.offeredMillis);
+    Trial.Count.eGive.add(runningRequest.open.holdsUpAnswers ? 1 : 0);
+    (!runningRequest.open.hasId() ? Trial.Count.eRead : runningRequest.shardRound instanceof CommitRound ? Trial.Count.eCommit : runningRequest.commandHandler.isWary() ? Trial.Count.eLook : Trial.Count.eFunds).add(1);
     admission.answeredEarly(runningRequest.open);
     reply(
         runningRequest,

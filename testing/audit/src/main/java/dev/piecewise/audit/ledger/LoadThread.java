@@ -48,6 +48,9 @@ final class LoadThread implements Pipeline.Listener<Try> {
   private final Queue<Request> unsentTransfers = new ArrayDeque<>();
   private final Queue<Request> unsentReads = new ArrayDeque<>();
   private int open;
+  private static final String DROP = System.getenv("TRIAL_DROP");
+  private long lookedNanos = System.nanoTime();
+  private boolean drops;
 
   LoadThread(
       int index,
@@ -68,6 +71,9 @@ final class LoadThread implements Pipeline.Listener<Try> {
 
   /** Offers load from the start to the end, which may move, and waits for the last answers. */
   void run(long startNanos, LongSupplier endNanos) throws IOException {
+    if (DROP != null) {
+      java.nio.file.Files.writeString(java.nio.file.Path.of(DROP + ".start"), "" + (System.currentTimeMillis() + (startNanos - System.nanoTime()) / 1_000_000));
+    }
     try (routes) {
       long arrivalNanos = startNanos + gapNanos(0);
       while (arrivalNanos < endNanos.getAsLong() || open > 0) {
@@ -75,6 +81,10 @@ final class LoadThread implements Pipeline.Listener<Try> {
         while (arrivalNanos <= nowNanos && arrivalNanos < endNanos.getAsLong()) {
           offer(nextRequest(arrivalNanos));
           arrivalNanos += gapNanos(arrivalNanos - startNanos);
+        }
+        if (nowNanos - lookedNanos > 50_000_000 && DROP != null) {
+          lookedNanos = nowNanos;
+          drops = java.nio.file.Files.exists(java.nio.file.Path.of(DROP));
         }
         retry(awaited, nowNanos - traffic.habits().silence().toNanos());
         retry(turnedAway, nowNanos - BACK_OFF_NANOS);
@@ -137,7 +147,7 @@ final class LoadThread implements Pipeline.Listener<Try> {
         continue;
       }
       var attempt = new Try(request, request.tries, nowNanos);
-      if (nowNanos - request.intendedNanos > patienceNanos()) {
+      if (drops || nowNanos - request.intendedNanos > patienceNanos()) {
         giveUp(request);
       } else if (routes.send(attempt)) {
         awaited.add(attempt);
