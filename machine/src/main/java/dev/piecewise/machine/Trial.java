@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
 public enum Trial {
   SYNC(0), LOOKUPS(5), LOOKPCT(0), FLOOR(0), SHARDFLOOR(0), BUDGET(150), OUTCOMES(0), GIVE(0),
   ANSWER(0), REFUSALS(6), REST(10), NEWEST(0), SHED(1), ROUND(0), WAIT(2), TIMELY(3), LITTLE(0),
-  BACKLOG(12), PROBE(6), RICH(0), END(0), FIXED(0), T(0), M(2), DECAY(64), A(0), B(0), C(0), D(0), E(0);
+  BACKLOG(12), PROBE(6), RICH(0), END(0), FIXED(0), T(0), M(2), DECAY(64), WAY(0), HELD(40), A(0), B(0), C(0), D(0), E(0);
 
   public enum Count {
     txn, read, copy, look, door, queue, early, out, outMs, outLate, ticks, permits, inUse, shed,

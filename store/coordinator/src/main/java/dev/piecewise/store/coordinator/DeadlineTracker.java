@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator;
 
+import dev.piecewise.machine.Trial;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.store.Store;
@@ -115,6 +116,16 @@ final class DeadlineTracker {
     boolean found = false;
     int ticks = 0;
     boolean outcomeWaits = false;
+    if (Trial.WAY.on()) {
+      for (OpenRequest open : requests.reversed()) {
+        if (outcomeWaits && !open.answered && open.origin == null) {
+          found = true;
+          open.holdsUpAnswers = marksThem && open.isSafeToRepeat();
+        }
+        outcomeWaits |= open.hasOutcome && open.outcomeMillis < Trial.WAY.get() + Trial.B.get() && nowMillis - open.offeredMillis >= Trial.WAY.get();
+      }
+      return found;
+    }
     for (OpenRequest open : requests.reversed()) {
       ticks = Math.max(ticks, ++open.ticksOfAResender);
       // A delegate's answers keep no order.

@@ -75,6 +75,7 @@ final class OpenRequest {
   boolean hasHadAVote;
   boolean wasACopy;
   long offeredMillis;
+  long outcomeMillis;
   long admittedMillis;
 
   /** Whether it has let a small request have its turn. */
@@ -135,6 +136,7 @@ final class OpenRequest {
     hasOutcome =
         !(result instanceof CommandResult.TryAgain || result instanceof CommandResult.InDoubt);
     long ms = context.elapsedMillis() - offeredMillis;
+    outcomeMillis = ms;
     if (hasOutcome) {
       (hasId() ? Trial.Count.txns : Trial.Count.reads).add(1);
       (hasId() ? Trial.Count.txnMs : Trial.Count.readMs).add(ms);

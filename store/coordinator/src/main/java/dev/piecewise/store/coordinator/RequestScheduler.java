@@ -412,7 +412,7 @@ final class RequestScheduler {
       if (admission.holdsUpAShedClient(runningRequest.open, runningRequest.ticks)) {
         context.mark("answered a shed client early");
         answerEarly(runningRequest, context);
-      } else if (runningRequest.open.holdsUpAnswers && (Trial.GIVE.on() || awaitsALateShard(runningRequest))) {
+      } else if (runningRequest.open.holdsUpAnswers && (Trial.GIVE.on() || Trial.WAY.on() || awaitsALateShard(runningRequest))) {
         context.mark(GAVE_WAY);
         answerEarly(runningRequest, context);
       }

@@ -53,7 +53,7 @@ final class ShedClients {
   }
 
   private boolean isAnsweredEarly(Resender resender) {
-    return resender.copies == settings.copies() && (Trial.GIVE.on() || resender.heldUpTicks == settings.heldUpTicks());
+    return resender.copies == settings.copies() && (Trial.GIVE.on() || resender.heldUpTicks >= Trial.HELD.get() || (Trial.WAY.on() && resender.isShed));
   }
 
   void noteCopy(Ref<?> client) {
