@@ -12,7 +12,8 @@ import java.util.concurrent.Semaphore;
  * could hide is gone before it is.
  */
 final class LogCleaner {
-  private static final int SLACK_SEGMENTS = 4;
+  private static final int SLACK_SEGMENTS = Integer.getInteger("fp.slack", 4);
+  private static final int PERCENT = Integer.getInteger("fp.percent", 200);
 
   /** Moved between syncs, so that the machines' own syncs are not held up for long. */
   private static final int STRIDE_BYTES = 256 << 10;
@@ -64,7 +65,7 @@ final class LogCleaner {
 
   private boolean isWasteful() {
     long liveBytes = indexes.stream().mapToLong(LogIndex::liveBytes).sum();
-    return segmentFiles.totalBytes() > 2 * liveBytes + slackBytes;
+    return segmentFiles.totalBytes() > PERCENT * liveBytes / 100 + slackBytes;
   }
 
   private void evacuate(Segment segment, GroupCommit log) throws InterruptedException {

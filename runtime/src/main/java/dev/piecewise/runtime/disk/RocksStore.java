@@ -61,7 +61,7 @@ public final class RocksStore implements DiskStore {
   /** A busy node flushes less often, since every small file costs each later read and merge. */
   private static final int REST_PER_FLUSH = 50;
 
-  private static final int LONGEST_PAUSES = 6;
+  private static final int LONGEST_PAUSES = Integer.getInteger("fp.pauses", 6);
 
   /** The bounds on one machine's write-back table. A new leader scans it, on an event loop. */
   private static final int LEAST_SHARE_BYTES = 32 << 10;

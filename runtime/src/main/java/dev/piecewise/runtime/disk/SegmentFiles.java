@@ -57,7 +57,7 @@ final class SegmentFiles {
     this.folder = folder;
     segmentBytes = settings.segmentBytes();
     claim = settings.claim();
-    compressor = settings.compresses() ? new LogCompressor(folder) : null;
+    compressor = settings.compresses() && !Boolean.getBoolean("fp.plain") ? new LogCompressor(folder) : null;
     syncedEnd = new SyncedEnd(folder);
   }
 
@@ -255,7 +255,7 @@ final class SegmentFiles {
     Path path = pathOf(sequence, SPARE);
     if (!spares.remove(path) && !spares.isEmpty() && !Files.isRegularFile(path)) {
       // The latest, so that the log goes round as few files as it can.
-      path = spares.removeLast();
+      path = Boolean.getBoolean("fp.fifo") ? spares.removeFirst() : spares.removeLast();
     }
     Segment segment =
         Segment.format(

@@ -46,7 +46,7 @@ final class MemoryBudget {
   final MemoryPool keptLog;
 
   /** For the commands that a start would have to replay. */
-  final MemoryPool unsaved = new MemoryPool(512 << 20);
+  final MemoryPool unsaved = new MemoryPool(Long.getLong("fp.unsavedMiB", 512) << 20);
 
   /** For one chunk of a copy from each replica. */
   final MemoryPool chunks = new MemoryPool(4 << 20);
