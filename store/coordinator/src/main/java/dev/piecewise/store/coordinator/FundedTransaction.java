@@ -15,7 +15,7 @@ import java.util.Optional;
  */
 final class FundedTransaction implements CommandHandler {
   /** After so many waits its attempts queue for their locks, where age gives them their turn. */
-  private static final int MOST_WAITS = 3;
+  private static final int MOST_WAITS = Integer.getInteger("waits", 3);
 
   private final CommandHandler transaction;
   private final Op debit;
@@ -76,7 +76,7 @@ final class FundedTransaction implements CommandHandler {
     }
     awaiting = !funded && shortKeys.contains(debit.key());
     return awaiting
-        ? new RoundRequest.Funds(debit)
+        ? new RoundRequest.Funds(debit, commit.claim().orElseThrow().id())
         : new RoundRequest.Commit(commit.claim(), commit.ops(), debitIndex);
   }
 

@@ -113,6 +113,7 @@ final class RequestScheduler {
       return;
     }
     RoundRequest roundRequest = runningRequest.commandHandler.ask(context);
+    if (roundRequest instanceof RoundRequest.Funds && !Boolean.getBoolean("nod") && isOverdueBy(-coordinatorSettings.patienceTicks() / 2, runningRequest, context)) { context.mark("too late for funds"); giveUp(runningRequest, false, context); return; }
     if (runningRequest.commandHandler instanceof SnapshotRead read
         && roundRequest instanceof RoundRequest.Commit) {
       if (read.hasHotKeys()
@@ -128,7 +129,7 @@ final class RequestScheduler {
         ShardRound.of(
             roundRequest,
             attemptId,
-            runningRequest.transactionAge,
+            roundRequest instanceof RoundRequest.Funds && runningRequest.firstAge != null ? runningRequest.firstAge : runningRequest.transactionAge,
             routingTable.map(),
             context.self(Shard.CLIENT));
     List<ShardRound.Call> calls = shardRound.unanswered();
@@ -302,6 +303,9 @@ final class RequestScheduler {
     } else if (reply instanceof Shard.Voted(_, int slot, Vote.Refused taken, _)
         && runningRequest.commandHandler.takesRefusal(slot, taken)) {
       context.mark("went on with a debit");
+      var age = dev.piecewise.store.contracts.shard.Y.AGES.remove(shardRound.attempt());
+      if (runningRequest.firstAge == null) runningRequest.firstAge = runningRequest.transactionAge;
+      if (age != null) runningRequest.transactionAge = age == dev.piecewise.store.contracts.shard.Y.FRESH ? attemptIdGenerator.age(context) : age;
       start(runningRequest, context);
     } else if (reply instanceof Shard.Voted(_, int slot, Vote.Refused refusal, _)) {
       switch (refusal) {

@@ -27,7 +27,7 @@ sealed interface RoundRequest {
   record Pass(SnapshotRead read) implements RoundRequest {}
 
   /** Waits until a debit is likely to be paid, or is declined. */
-  record Funds(Op debit) implements RoundRequest {}
+  record Funds(Op debit, Bytes id) implements RoundRequest {}
 
   /** What the vote on a claim would be. */
   record LookUp(IdClaim claim) implements RoundRequest {

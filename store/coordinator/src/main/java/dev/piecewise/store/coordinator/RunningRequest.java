@@ -12,6 +12,7 @@ final class RunningRequest {
 
   /** The same for every attempt, so that a job which keeps losing conflicts comes to win them. */
   TransactionAge transactionAge;
+  TransactionAge firstAge;
 
   /** The most that it may still wait for {@link SnapshotEpochs}, whatever the clock does. */
   int epochTicksLeft = NO_EPOCH;

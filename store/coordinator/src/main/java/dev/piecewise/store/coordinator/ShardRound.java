@@ -32,9 +32,9 @@ interface ShardRound {
             : read(attemptId, partitionedTransaction.parts().getFirst(), self);
       }
       case RoundRequest.Pass(SnapshotRead read) -> read.nextRound(attemptId, map, self);
-      case RoundRequest.Funds(var debit) -> {
+      case RoundRequest.Funds(var debit, var id) -> {
         var read = new Shard.Read(attemptId, Subtransaction.of(debit), self);
-        yield new Query(attemptId, read.part().slot(), new Shard.AwaitFunds(read, transactionAge));
+        yield new Query(attemptId, read.part().slot(), new Shard.AwaitFunds(read, transactionAge, id));
       }
       case RoundRequest.LookUp(Subtransaction.IdClaim idClaim) ->
           read(attemptId, new Subtransaction(Optional.of(idClaim), List.of()), self);

@@ -9,7 +9,7 @@ import java.util.SequencedMap;
  */
 final class ShortKeys {
   private static final int MOST_KEYS = 256;
-  private static final int DEBITS_THAT_ASK = 64;
+  private static final int DEBITS_THAT_ASK = Integer.getInteger("ask", 64);
 
   private final SequencedMap<Bytes, Integer> debitsLeft = new LinkedHashMap<>();
 

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  */
 final class FundsManager {
   /** An attempt may never come for its money. */
-  private static final int PATROLS_RESERVED = 4;
+  private static final int PATROLS_RESERVED = X.RES;
 
   private final LockManager lockManager;
   private final ShardAdmission shardAdmission;
@@ -32,8 +32,45 @@ final class FundsManager {
     waitersPerKey = limits.waitersPerKey();
   }
 
-  boolean hasReservations() {
-    return !reservations.isEmpty();
+  enum Place { READY, QUEUED, BEHIND_ITS_TWIN, SERVED, REPEATED, FULL }
+
+  private static final class Served { TransactionAge age; AttemptId read; int patrols; }
+  private final java.util.SequencedMap<dev.piecewise.machine.Bytes, Served> served = new LinkedHashMap<>();
+
+  boolean needsPatrols() {
+    return !reservations.isEmpty() || !served.isEmpty();
+  }
+
+  void noteServed(PendingRequest read) {
+    var s = new Served(); s.age = read.rank.age(); s.read = read.attemptId;
+    served.putLast(read.idElsewhere.get(), s);
+  }
+
+  Place place(PendingRequest read) {
+    CachedRow row = read.needs[0].cached;
+    FundsQueue queue = row.lock == null ? null : row.lock.funds;
+    PendingRequest twin = queue == null ? null : queue.owners.get(read.idElsewhere.get());
+    if (twin != null && twin.attemptId.equals(read.attemptId)) {
+      return Place.REPEATED;
+    }
+    if (twin != null && X.JOIN == 0) return Place.SERVED;
+    if (twin != null) {
+      queue.copies.computeIfAbsent(read.idElsewhere.get(), _ -> new TreeMap<>()).put(read.rank, read);
+      return Place.BEHIND_ITS_TWIN;
+    }
+    if (isDeclined(read)) return Place.READY;
+    Served s = served.get(read.idElsewhere.get());
+    if (s != null && (!s.age.equals(read.rank.age()) || s.read.equals(read.attemptId))) return Place.SERVED;
+    return !mustWait(read) ? Place.READY : enqueue(read) ? Place.QUEUED : Place.FULL;
+  }
+
+  PendingRequest nextFreedCopy(CachedRow row) {
+    FundsQueue queue = row.lock.funds;
+    for (dev.piecewise.machine.Bytes id; (id = queue.freed.peek()) != null; queue.freed.remove()) {
+      var copies = queue.copies.get(id);
+      if (copies != null && !queue.owners.containsKey(id)) return copies.firstEntry().getValue();
+    }
+    return null;
   }
 
   /** How many debits await funds on rows that have money reserved. */
@@ -61,7 +98,7 @@ final class FundsManager {
       CachedRow row = need.cached;
       if (row.lock != null && need.isDebit()) {
         FundsQueue queue = row.lock.funds;
-        long ahead = queue == null || release(row, prepare.rank.age()) ? 0 : queue.waitingDelta();
+        long ahead = queue == null || redeem(row, prepare) ? 0 : queue.waitingDelta();
         fallsShort |=
             !covers(row, need.least() - ahead)
                 && (queue != null || !lockManager.mayGo(prepare, generation));
@@ -106,7 +143,6 @@ final class FundsManager {
   void reserve(PendingRequest read) {
     CachedRow row = read.needs[0].cached;
     FundsQueue queue = queueOf(row);
-    release(row, read.rank.age());
     queue.reserve(read);
     read.patrols = 0;
     reservations.put(read.attemptId, read);
@@ -117,6 +153,7 @@ final class FundsManager {
     FundsQueue queue = row.lock.funds;
     for (PendingRequest first; (first = queue.first()) != null; ) {
       if (covers(row, first.debit.least())) {
+        if (row.lock.reads != null && !row.lock.reads.waiters.isEmpty() && row.lock.reads.waiters.firstEntry().getValue().patrols >= dev.piecewise.store.contracts.shard.Y.F) break;
         grant.accept(first);
       } else if (isDeclined(first)) {
         queue.waiters.values().stream().filter(FundsManager::isDeclined).toList().forEach(grant);
@@ -129,24 +166,31 @@ final class FundsManager {
   }
 
   void patrol() {
-    if (hasReservations()) {
+    if (!served.isEmpty()) served.values().removeIf(it -> ++it.patrols >= X.SERVED);
+    if (!reservations.isEmpty()) {
       for (PendingRequest read : List.copyOf(reservations.values())) {
         if (++read.patrols >= PATROLS_RESERVED) {
-          release(read.needs[0].cached, read.rank.age());
+          release(read);
         }
       }
     }
   }
 
-  /** Returns whether there was such a reservation. */
-  private boolean release(CachedRow row, TransactionAge age) {
-    PendingRequest read = row.lock.funds.release(age);
-    if (read != null) {
-      reservations.remove(read.attemptId);
-      lockManager.markChanged(row);
-      shardAdmission.finish(read);
-    }
-    return read != null;
+  private boolean redeem(CachedRow row, PendingRequest prepare) {
+    var id = prepare.subtransaction.claim().map(it -> it.id()).or(() -> prepare.idElsewhere);
+    PendingRequest read = id.map(row.lock.funds.owners::get).orElse(null);
+    if (read == null || !reservations.containsKey(read.attemptId)) return false;
+    noteServed(read);
+    release(read);
+    return true;
+  }
+
+  private void release(PendingRequest read) {
+    CachedRow row = read.needs[0].cached;
+    row.lock.funds.release(read);
+    reservations.remove(read.attemptId);
+    lockManager.markChanged(row);
+    shardAdmission.finish(read);
   }
 
   /**

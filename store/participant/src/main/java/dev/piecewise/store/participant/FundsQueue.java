@@ -19,15 +19,18 @@ import java.util.TreeMap;
 final class FundsQueue {
   final NavigableMap<Rank, PendingRequest> waiters = new TreeMap<>();
   final NavigableMap<Rank, PendingRequest> heldBack = new TreeMap<>();
-  private final NavigableMap<TransactionAge, PendingRequest> reservations = new TreeMap<>();
+  private final NavigableMap<Rank, PendingRequest> reservations = new TreeMap<>();
+  final java.util.Map<dev.piecewise.machine.Bytes, PendingRequest> owners = new java.util.HashMap<>();
+  final java.util.Map<dev.piecewise.machine.Bytes, NavigableMap<Rank, PendingRequest>> copies = new java.util.HashMap<>();
+  final java.util.Deque<dev.piecewise.machine.Bytes> freed = new java.util.ArrayDeque<>();
   private long waitingDelta;
   private long reservedDelta;
 
   /** Null unless it drains. Then the youngest request that the row had when that began. */
-  private Rank drainsUpTo;
+  Rank drainsUpTo;
 
   boolean isEmpty() {
-    return waiters.isEmpty() && reservations.isEmpty() && heldBack.isEmpty();
+    return waiters.isEmpty() && reservations.isEmpty() && heldBack.isEmpty() && copies.isEmpty();
   }
 
   /** Null if none waits. */
@@ -45,24 +48,32 @@ final class FundsQueue {
 
   void enqueue(PendingRequest read) {
     waiters.put(read.rank, read);
+    owners.put(read.idElsewhere.get(), read);
     waitingDelta += read.debit.delta();
   }
 
   void dequeue(PendingRequest read) {
+    var id = read.idElsewhere.get();
+    if (owners.get(id) != read) {
+      copies.get(id).remove(read.rank);
+      if (copies.get(id).isEmpty()) copies.remove(id);
+      return;
+    }
+    owners.remove(id); freed.add(id);
     Require.that(waiters.remove(read.rank) != null, "only a waiter leaves a queue");
     waitingDelta -= read.debit.delta();
   }
 
   void reserve(PendingRequest read) {
-    Require.that(reservations.put(read.rank.age(), read) == null, "an age has one reservation");
+    Require.that(reservations.put(read.rank, read) == null, "an age has one reservation");
+    owners.put(read.idElsewhere.get(), read);
     reservedDelta += read.debit.delta();
   }
 
-  /** Returns the read that had made the reservation, or null if there was none. */
-  PendingRequest release(TransactionAge age) {
-    PendingRequest read = reservations.remove(age);
-    reservedDelta -= read == null ? 0 : read.debit.delta();
-    return read;
+  void release(PendingRequest read) {
+    reservations.remove(read.rank);
+    owners.remove(read.idElsewhere.get()); freed.add(read.idElsewhere.get());
+    reservedDelta -= read.debit.delta();
   }
 
   /**
@@ -70,24 +81,28 @@ final class FundsQueue {
    * younger than all that the drain waits for, so two drains never wait for each other.
    */
   Rank barrier(RowLock lock) {
-    return drainsUpTo != null && !waiters.isEmpty() && lock.mayDrainFor(first())
+    return drainsUpTo != null && !waiters.isEmpty() && lock.mayDrainFor(X.QP == 0 ? first().patrols : Math.max(first().patrols, patrols))
         ? drainsUpTo.orYounger(lock.youngestTold)
         : null;
   }
 
+  int patrols;
   void endDrain() {
+    patrols = 0;
     drainsUpTo = null;
   }
 
   /** Ends a drain whose debits are all paid, and begins one if the queue cannot be. */
   void reviewDrain(CachedRow row) {
     PendingRequest first = first();
-    if (first == null || (drainsUpTo != null && drainsUpTo.isOlderThan(first.rank))) {
+    if (first != null) patrols = Math.max(patrols, first.patrols);
+    if (first == null || (X.END == 0 && drainsUpTo != null && drainsUpTo.isOlderThan(first.rank))) {
       endDrain();
     }
     if (first != null
         && drainsUpTo == null
-        && row.lock.afterAll(row.number()) + reservedDelta + waitingDelta < first.debit.floor()) {
+        && (first.patrols >= X.TRIG || row.lock.afterAll(row.number()) + reservedDelta + waitingDelta < first.debit.floor())) {
+      if (X.BAR == 1) { drainsUpTo = row.lock.youngestTold.orYounger(first.rank); return; }
       drainsUpTo = waiters.lastKey().orYounger(row.lock.youngestHolder);
       if (!reservations.isEmpty()) {
         drainsUpTo = drainsUpTo.orYounger(reservations.lastEntry().getValue().rank);

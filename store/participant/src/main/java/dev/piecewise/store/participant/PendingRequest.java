@@ -176,6 +176,7 @@ final class PendingRequest implements RowTask {
     LockRequest need = ops.size() == 1 ? LockRequest.of(ops.getFirst(), true) : null;
     if (read.isLockFreeRead() && need != null && need.isDebit()) {
       read.debit = need;
+      read.idElsewhere = Optional.of(funds.id());
       read.rank = new Rank(funds.age(), true, read.attemptId);
     }
     return read;

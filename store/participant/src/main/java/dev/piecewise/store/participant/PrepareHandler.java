@@ -87,7 +87,7 @@ final class PrepareHandler {
   }
 
   boolean reservesFunds() {
-    return fundsManager.hasReservations();
+    return fundsManager.needsPatrols();
   }
 
   void expect(PendingRequest pendingRequest) {
@@ -103,7 +103,7 @@ final class PrepareHandler {
   /** Takes a request whose rows have come. One answer does for the copies that came meanwhile. */
   void consider(PendingRequest pendingRequest, Context context) {
     boolean wanted =
-        expected.remove(pendingRequest.attemptId) && !waiting.containsKey(pendingRequest.attemptId);
+        expected.remove(pendingRequest.attemptId) && !waiting.containsKey(pendingRequest.attemptId) && !preparedTransactions.holdsBack(pendingRequest.attemptId);
     if (wanted && isStray(pendingRequest)) {
       turnAway(pendingRequest, context);
     } else if (!wanted || answeredFromRecord(pendingRequest, context)) {
@@ -135,14 +135,35 @@ final class PrepareHandler {
   }
 
   private void awaitFunds(PendingRequest read, Context context) {
-    if (!fundsManager.mustWait(read)) {
-      vote(read, context);
-    } else if (fundsManager.enqueue(read)) {
-      context.mark("waited for funds");
-      startWaiting(read, context);
-    } else {
-      refuse(read, Vote.Refused.BUSY, context);
+    switch (fundsManager.place(read)) {
+      case READY -> vote(read, context);
+      case QUEUED -> {
+        context.mark("waited for funds");
+        startWaiting(read, context);
+      }
+      case BEHIND_ITS_TWIN -> {
+        context.mark("waited behind a twin");
+        startWaiting(read, context);
+      }
+      case SERVED -> {
+        context.mark("sent a copy to look for its twin");
+        advise(read, Vote.Refused.CONFLICT, context);
+        shardAdmission.finish(read);
+      }
+      case REPEATED -> {
+        context.mark("repeated");
+        advise(read, Vote.Refused.FUNDS_RESERVED, context);
+        shardAdmission.finish(read);
+      }
+      case FULL -> refuse(read, Vote.Refused.BUSY, context);
     }
+  }
+
+  /** A refusal of a read says nothing about the data, so it need not wait for anything. */
+  private void advise(PendingRequest read, Vote.Refused advice, Context context) {
+    context.send(
+        read.client,
+        new Shard.Voted(read.attemptId, read.slot, advice, writePipeline.committedPosition()));
   }
 
   /** Tells the vote on an attempt, after refusing it if there was none. */
@@ -153,7 +174,7 @@ final class PrepareHandler {
       rowCache.leave(challenge);
       return;
     }
-    if (waiting.containsKey(attemptId) && !challenge.insists()) {
+    if ((waiting.containsKey(attemptId) || preparedTransactions.holdsBack(attemptId)) && !challenge.insists()) {
       // It is slow, not stalled. Refusing it would only add its retry to the queue it is in.
       rowCache.leave(challenge);
       return;
@@ -217,6 +238,9 @@ final class PrepareHandler {
       lockManager.advance(row.lock, keyspace.judge().generation(), grant, wound);
       if (row.lock.funds != null) {
         fundsManager.advance(row, grant);
+        for (PendingRequest copy; (copy = fundsManager.nextFreedCopy(row)) != null; ) {
+          awaitFunds(stopWaiting(copy.attemptId), context);
+        }
       }
       deferredVoteReplies.advance(row.lock, context);
       lockManager.prune(row);
@@ -225,8 +249,9 @@ final class PrepareHandler {
 
   void patrol(Context context) {
     fundsManager.patrol();
+    if (X.DBG > 0) X.dump(waiting.values(), context);
     for (PendingRequest pendingRequest : List.copyOf(waiting.values())) {
-      if (++pendingRequest.patrols >= patrolsBeforeRefusing) {
+      if (++pendingRequest.patrols >= (pendingRequest.isLockFreeRead() ? X.LONG : patrolsBeforeRefusing)) {
         refuse(stopWaiting(pendingRequest.attemptId), Vote.Refused.BUSY, context);
       } else if (pendingRequest.patrols == 1) {
         lockManager.changed(pendingRequest);
@@ -302,15 +327,15 @@ final class PrepareHandler {
     if (pendingRequest.debit != null && !FundsManager.isDeclined(pendingRequest)) {
       context.mark("reserved funds");
       fundsManager.reserve(pendingRequest);
-      // A refusal says nothing about the data, so it need not wait for anything.
-      context.send(
-          pendingRequest.client,
-          new Shard.Voted(
-              pendingRequest.attemptId,
-              pendingRequest.slot,
-              Vote.Refused.FUNDS_RESERVED,
-              writePipeline.committedPosition()));
+      { var l = pendingRequest.needs[0].cached.lock; var b = l.funds.drainsUpTo; int v = dev.piecewise.store.contracts.shard.Y.V;
+        var own = pendingRequest.rank;
+        var age = b == null ? (v == 3 ? own.orYounger(l.youngestHolder).age() : dev.piecewise.store.contracts.shard.Y.FRESH) : v == 1 ? own.age() : v == 4 ? b.orYounger(l.youngestTold).age() : own.orYounger(b).age();
+        if (v > 0) dev.piecewise.store.contracts.shard.Y.AGES.put(pendingRequest.attemptId, age); }
+      advise(pendingRequest, Vote.Refused.FUNDS_RESERVED, context);
       return;
+    }
+    if (pendingRequest.debit != null) {
+      fundsManager.noteServed(pendingRequest);
     }
     if (uncertainOutcomes.holdsBack(pendingRequest.subtransaction)
         || !largeValueLoader.allowVoteOn(pendingRequest)) {

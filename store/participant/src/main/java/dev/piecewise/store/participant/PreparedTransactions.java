@@ -431,6 +431,11 @@ final class PreparedTransactions {
     }
   }
 
+  boolean holdsBack(AttemptId attemptId) {
+    Holder holder = holders.get(attemptId);
+    return X.HOLD > 0 && holder != null && holder.pendingRequest.heldBackIn != null;
+  }
+
   void discloseAll(Context context) {
     for (Holder holder : holders.values()) {
       deferredVoteReplies.disclose(holder.pendingRequest, context);
@@ -475,6 +480,7 @@ final class PreparedTransactions {
     var awaited = new TreeSet<Integer>();
     for (Holder holder : holders.values()) {
       lockManager.patrol(holder.pendingRequest);
+      if (X.HOLD > 0 && holder.pendingRequest.heldBackIn != null) continue;
       if (--holder.patrolsLeft <= 0) {
         askInTurn(holder, context);
       } else if (holder.gap == 0 && slotOwnership.patienceFactor() == 1) {

@@ -25,7 +25,7 @@ final class ReadQueue {
       return null;
     }
     PendingRequest first = waiters.firstEntry().getValue();
-    if (!lock.mayDrainFor(first)) {
+    if (!lock.mayDrainFor(first.patrols)) {
       return null;
     }
     Rank youngest = Rank.OLDEST;

@@ -113,8 +113,8 @@ final class RowLock {
    * Whether votes may be held back for a waiter. Not while a holder is late, or one stalled shard
    * would stop every hot key. What counts as late grows with the wait, in case all are slow.
    */
-  boolean mayDrainFor(PendingRequest waiter) {
-    return slowest == null || slowest.request.patrols <= Math.max(1, waiter.patrols / 2);
+  boolean mayDrainFor(int patrols) {
+    return slowest == null || slowest.request.patrols <= Math.max(X.LATE, patrols / X.DIV);
   }
 
   /** A patrol has found that a holder whose vote is told is still undecided. */

@@ -118,7 +118,7 @@ public final class Shard {
    * Vote.Refused#FUNDS_RESERVED} means that the attempt should begin now. The money is kept for
    * that age.
    */
-  public record AwaitFunds(Read debit, TransactionAge age) implements Request {}
+  public record AwaitFunds(Read debit, TransactionAge age, Bytes id) implements Request {}
 
   /**
    * Looks an id up, for a coordinator that thinks that the claim's deadline has passed. If the
