@@ -2,9 +2,7 @@ package dev.piecewise.runtime.disk;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
-import java.util.List;
 import java.util.Properties;
-import java.util.stream.IntStream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -42,17 +40,15 @@ final class RocksOptions implements AutoCloseable {
   private static final int USUAL_DESCRIPTORS = 14_096;
 
   /** Small runs go on being merged beside a large job. */
-  static final int MERGES_AT_ONCE = 2;
+  static final int MERGES_AT_ONCE = Integer.getInteger("merges.atOnce", 2);
 
   static final long FILE_BYTES = 64 << 20;
 
-  /** Families that grow alike would all merge at once, if they did so at the same count of runs. */
-  private static final int FEWEST_RUNS = 5;
-
-  private static final int MOST_RUNS = 7;
-
-  /** A family is merged whole once its newer runs are this large, as a share of its oldest. */
-  private static final int MOST_STALE_PERCENT = 100;
+  private static final int FEWEST_RUNS = Integer.getInteger("merges.fewest", 8);
+  private static final int MOST_RUNS = Integer.getInteger("merges.most", 14);
+  private static final int LEAST_NEWER_PERCENT = 100;
+  private static final int MOST_NEWER_PERCENT = Integer.getInteger("merges.percent", 200);
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
   static final long BYTES_PER_SYNC = 256 << 10;
 
@@ -66,18 +62,16 @@ final class RocksOptions implements AutoCloseable {
   final FlushOptions flushing = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
 
   private final Cache cache;
-  private final CompactionOptionsUniversal merging =
-      new CompactionOptionsUniversal().setMaxSizeAmplificationPercent(MOST_STALE_PERCENT);
+  private final long memtableBytes;
+  private org.rocksdb.SstFileManager files;
   private final Filter bloom = new BloomFilter(BLOOM_BITS_PER_KEY);
-  private final List<ColumnFamilyOptions> families;
+  private final java.util.Map<String, ColumnFamilyOptions> families = new java.util.HashMap<>();
+  private boolean isMerging = true;
 
   RocksOptions(RocksStore.Settings settings) {
     cache =
         new HyperClockCache(settings.blockCacheBytes(), ANY_BLOCK_SIZE, CACHE_SHARD_BITS, false);
-    families =
-        IntStream.rangeClosed(FEWEST_RUNS, MOST_RUNS)
-            .mapToObj(runs -> family(runs, settings.memtableBytes() / 4))
-            .toList();
+    memtableBytes = settings.memtableBytes() / 4;
     database =
         withFileChecksums()
             .setMaxBgErrorResumeCount(0)
@@ -97,20 +91,41 @@ final class RocksOptions implements AutoCloseable {
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setMaxLogFileSize(4 << 20)
             .setKeepLogFileNum(4);
+    long deleteMiB = Long.getLong("merges.deleteMiB", 0);
+    if (deleteMiB > 0) {
+      try {
+        files =
+            new org.rocksdb.SstFileManager(
+                org.rocksdb.Env.getDefault(), null, deleteMiB << 20, 0.25, 2 << 20);
+      } catch (org.rocksdb.RocksDBException e) {
+        throw RocksStore.failure(e);
+      }
+      database.setSstFileManager(files);
+    }
   }
 
   /** Lets a database open although some of its files are bad, and keeps it from merging them. */
   RocksOptions forSalvage() {
     database.setParanoidChecks(false);
-    families.forEach(family -> family.setDisableAutoCompactions(true));
+    isMerging = false;
     return this;
   }
 
-  ColumnFamilyOptions familyOf(String owner) {
-    return families.get(Math.floorMod(owner.hashCode(), families.size()));
+  synchronized ColumnFamilyOptions familyOf(String owner) {
+    return families.computeIfAbsent(owner, _ -> family(families.size()));
   }
 
-  private ColumnFamilyOptions family(int runs, long memtableBytes) {
+  private ColumnFamilyOptions family(int number) {
+    int runs = FEWEST_RUNS + number % (MOST_RUNS - FEWEST_RUNS + 1);
+    int percent =
+        LEAST_NEWER_PERCENT
+            + (int) (number * GOLDEN_RATIO % 1 * (MOST_NEWER_PERCENT - LEAST_NEWER_PERCENT));
+    try (var merging = new CompactionOptionsUniversal().setMaxSizeAmplificationPercent(percent)) {
+      return family(runs, merging);
+    }
+  }
+
+  private ColumnFamilyOptions family(int runs, CompactionOptionsUniversal merging) {
     // Filters and indexes are in pieces, which the cache holds as they are needed.
     var tables =
         new BlockBasedTableConfig()
@@ -134,6 +149,9 @@ final class RocksOptions implements AutoCloseable {
         // Or every family that was founded on one day would be rewritten on another, each month.
         .setPeriodicCompactionSeconds(0)
         .setTtl(0)
+        .setDisableAutoCompactions(!isMerging)
+        .setLevel0SlowdownWritesTrigger(runs + 14)
+        .setLevel0StopWritesTrigger(runs + 30)
         .setLevel0FileNumCompactionTrigger(runs);
   }
 
@@ -158,11 +176,10 @@ final class RocksOptions implements AutoCloseable {
   @Override
   public void close() {
     database.close();
-    families.forEach(ColumnFamilyOptions::close);
+    families.values().forEach(ColumnFamilyOptions::close);
     writing.close();
     flushing.close();
     pace.close();
-    merging.close();
     bloom.close();
     cache.close();
   }

@@ -8,10 +8,10 @@ import org.rocksdb.RateLimiter;
  * merges fall behind, RocksDB stalls the writes of every family. Thread-safe.
  */
 final class WritePace implements AutoCloseable {
-  static final long LEAST_BYTES_PER_SECOND = 64 << 20;
+  static final long LEAST_BYTES_PER_SECOND = Long.getLong("merges.floorMiB", 64) << 20;
 
   /** A row is flushed once, and merged several times. */
-  private static final int WRITTEN_PER_BYTE_GIVEN = 8;
+  private static final int WRITTEN_PER_BYTE_GIVEN = Integer.getInteger("merges.factor", 8);
 
   private static final double MEMORY_SECONDS = 5;
   private static final long PERIOD_MICROS = 4_000;

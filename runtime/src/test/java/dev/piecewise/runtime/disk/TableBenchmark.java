@@ -3,6 +3,7 @@ package dev.piecewise.runtime.disk;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -21,7 +23,8 @@ import java.util.stream.IntStream;
  *
  * <p>Arguments: an empty folder; {@code ledger}, {@code uniform}, {@code counters} (no id or
  * journal) or {@code large} (one journal entry in 200 has 64 KiB); the seconds to simulate; how
- * much faster to go; and the seconds that a vote is kept.
+ * much faster to go; the mean seconds between a table's saves; and the seconds that a line of the
+ * report covers.
  */
 final class TableBenchmark {
   private static final int REPLICAS = 64;
@@ -30,21 +33,26 @@ final class TableBenchmark {
   /** Each of these is a third of a transfer: one of its three replicas. */
   private static final int APPLIED_PER_SECOND = 10_000;
 
-  private static final int REPORT_SECONDS = 600;
+  private static final int PARTS_IN_A_PACK = 64;
+  private static final int PACKS = 128;
+  private static final Path PROCESS = Path.of("/proc/self");
   private static final Bytes POSITION = Bytes.of("~position");
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Disk> disks;
   private final String traffic;
+  private final int saveSeconds;
   private final long[] saveAt = new long[REPLICAS];
+  private final long[] parts = new long[REPLICAS];
 
   private long slowCalls;
   private long applied;
 
-  private TableBenchmark(DiskStore store, String traffic) {
+  private TableBenchmark(DiskStore store, String traffic, int saveSeconds) {
     disks =
         IntStream.range(0, REPLICAS).mapToObj(it -> store.disk("table/" + it, _ -> {})).toList();
     this.traffic = traffic;
+    this.saveSeconds = saveSeconds;
     Arrays.setAll(saveAt, _ -> nextSave());
   }
 
@@ -52,48 +60,53 @@ final class TableBenchmark {
     Path folder = Path.of(arguments[0]);
     int seconds = Integer.parseInt(arguments[2]);
     int haste = Integer.parseInt(arguments[3]);
+    int reportSeconds = Integer.parseInt(arguments[5]);
     var settings =
         new RocksStore.Settings(256 << 20, 128 << 20, Duration.ofMillis(1000 / haste), "test");
     Codec codec = Codec.of(List.of(), List.of());
     try (var store = new RocksStore(folder, settings, codec, Throwable::printStackTrace)) {
-      var benchmark = new TableBenchmark(store, arguments[1]);
-      benchmark.openAccounts(store);
-      for (int left = seconds; left > 0; left -= REPORT_SECONDS) {
+      openAccounts(store, new RowSorter(folder.resolve("sorting"), REPLICAS, codec));
+      var benchmark = new TableBenchmark(store, arguments[1], Integer.parseInt(arguments[4]));
+      for (int left = seconds; left > 0; left -= reportSeconds) {
         Duration cpu = cpu();
-        long written = bytesWritten();
-        int stretch = Math.min(left, REPORT_SECONDS);
-        benchmark.run(stretch, haste, Integer.parseInt(arguments[4]));
+        long written = bytesWritten(PROCESS);
+        long merged = ofMerges(TableBenchmark::bytesWritten);
+        long mergeNanos = ofMerges(TableBenchmark::cpuNanos);
+        int stretch = Math.min(left, reportSeconds);
+        benchmark.run(stretch, haste);
         if (left == stretch) {
           store.awaitSync();
         }
         double transfers = stretch * APPLIED_PER_SECOND / 3.0;
         System.out.printf(
-            "%.1f us of CPU and %.0f bytes a transfer; %d calls over 1 ms; %d MB on disk; %s%n",
+            "%.1f us of CPU and %.0f bytes a transfer, of which merges %.1f and %.0f;"
+                + " %d calls over 1 ms; %d MB on disk; %s%n",
             cpu().minus(cpu).toNanos() / 1e3 / transfers,
-            (bytesWritten() - written) / transfers,
+            (bytesWritten(PROCESS) - written) / transfers,
+            (ofMerges(TableBenchmark::cpuNanos) - mergeNanos) / 1e3 / transfers,
+            (ofMerges(TableBenchmark::bytesWritten) - merged) / transfers,
             benchmark.slowCalls,
             Arrays.stream(folder.toFile().listFiles()).mapToLong(it -> it.length()).sum() >> 20,
-            lineOf("status", "RssAnon").replaceAll("\\s+", " "));
+            lineOf(PROCESS.resolve("status"), "RssAnon").replaceAll("\\s+", " "));
       }
     }
   }
 
-  private void openAccounts(DiskStore store) throws InterruptedException {
+  private static void openAccounts(RocksStore store, RowSorter sorter) throws IOException {
+    var random = new SplittableRandom(2);
     for (int replica = 0; replica < REPLICAS; replica++) {
-      var rows = new ArrayList<Disk.Put>();
-      for (int account = replica; account < ACCOUNTS; account += REPLICAS) {
-        rows.add(new Disk.Put(row('d', account, 16), filler(2, 10)));
+      try (RowSorter.Chute rows = sorter.newChute()) {
+        for (int account = replica; account < ACCOUNTS; account += REPLICAS) {
+          rows.add(replica, row('d', account, 16), random.nextLong(2_000));
+        }
       }
-      disks.get(replica).write(rows);
-    }
-    store.awaitSync();
-    for (Duration before = Duration.ZERO; cpu().minus(before).toMillis() > 100; ) {
-      before = cpu();
-      Thread.sleep(1000);
+      Path sorted = sorter.sort(replica);
+      store.adopt("table/" + replica, sorted);
+      Files.delete(sorted);
     }
   }
 
-  private void run(int seconds, int haste, int voteSeconds) {
+  private void run(int seconds, int haste) {
     long start = System.nanoTime();
     long first = applied;
     slowCalls = 0;
@@ -116,15 +129,6 @@ final class TableBenchmark {
                 new Disk.Put(row('d', ~applied, 16), filler(entryBytes, 60)),
                 new Disk.Put(row('f', ~applied, 12), filler(16, 20))));
       }
-      // Votes go a quarter of their life at a time, on each replica in turn.
-      long between = (long) voteSeconds * APPLIED_PER_SECOND / 4 / REPLICAS;
-      long second = applied / APPLIED_PER_SECOND - voteSeconds * 7L / 8;
-      if (applied % between == 0 && second > 0) {
-        Bytes from = vote(Math.max(0, second - voteSeconds / 4 - 1), 0);
-        write(
-            (int) (applied / between % REPLICAS),
-            List.of(new Disk.DeleteRange(from, vote(second, 0))));
-      }
     }
   }
 
@@ -134,12 +138,13 @@ final class TableBenchmark {
       rows.forEach(row -> timed(() -> disks.get(replica).get(row.key())));
     }
     Bytes preparedRow = Bytes.of("u").concat(Bytes.ofLong(random.nextInt(4)));
-    Bytes vote = vote(applied / APPLIED_PER_SECOND, applied);
-    write(
-        replica,
-        List.of(new Disk.Put(vote, filler(0, 14)), new Disk.Put(preparedRow, filler(0, 130))));
+    write(replica, List.of(new Disk.Put(preparedRow, filler(0, 130))));
     var decision = new ArrayList<Disk.Change>(rows);
-    decision.add(new Disk.Delete(preparedRow));
+    if (++parts[replica] % PARTS_IN_A_PACK == 0) {
+      Bytes pack = Bytes.of("v").concat(Bytes.ofLong(parts[replica] / PARTS_IN_A_PACK % PACKS));
+      decision.add(new Disk.Put(pack, filler(400, 700)));
+      decision.add(new Disk.Put(Bytes.of("t").concat(Bytes.ofLong(applied)), filler(1_100, 1_400)));
+    }
     write(replica, decision);
     if (applied >= saveAt[replica]) {
       saveAt[replica] = nextSave();
@@ -158,7 +163,7 @@ final class TableBenchmark {
   }
 
   private long nextSave() {
-    return applied + random.nextLong(30 * APPLIED_PER_SECOND, 60 * APPLIED_PER_SECOND);
+    return applied + (long) (random.nextDouble(0.67, 1.33) * saveSeconds * APPLIED_PER_SECOND);
   }
 
   /** Ranks that are uniform in their logarithm are close to Zipf's law. */
@@ -175,12 +180,6 @@ final class TableBenchmark {
     return Bytes.wrap(row.putLong(nameBytes - 1, number).array());
   }
 
-  private Bytes vote(long second, long number) {
-    long origin = number == 0 ? 0 : 0x0123_4567_89ab_cdefL * random.nextInt(1, 25);
-    ByteBuffer row = ByteBuffer.allocate(25).put((byte) 'v');
-    return Bytes.wrap(row.putLong(second).putLong(origin).putLong(number).array());
-  }
-
   /** Some bytes that do not compress, and some that do. */
   private Bytes filler(int noise, int zeros) {
     var bytes = new byte[noise];
@@ -192,14 +191,31 @@ final class TableBenchmark {
     return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
   }
 
-  private static long bytesWritten() throws IOException {
-    return Long.parseLong(lineOf("io", "wchar").replaceAll("\\D", ""));
+  private static long ofMerges(ToLongFunction<Path> counter) {
+    return Arrays.stream(PROCESS.resolve("task").toFile().listFiles())
+        .map(File::toPath)
+        .filter(thread -> lineOf(thread.resolve("comm"), "").equals("rocksdb:low"))
+        .mapToLong(counter)
+        .sum();
   }
 
-  private static String lineOf(String file, String name) throws IOException {
-    return Files.readAllLines(Path.of("/proc/self", file)).stream()
-        .filter(line -> line.startsWith(name))
-        .findFirst()
-        .orElseThrow();
+  private static long cpuNanos(Path thread) {
+    return Long.parseLong(lineOf(thread.resolve("schedstat"), "").replaceAll(" .*", ""));
+  }
+
+  private static long bytesWritten(Path task) {
+    return Long.parseLong(lineOf(task.resolve("io"), "wchar").replaceAll("\\D", ""));
+  }
+
+  /** Empty if its thread has ended. */
+  private static String lineOf(Path file, String name) {
+    try {
+      return Files.readAllLines(file).stream()
+          .filter(line -> line.startsWith(name))
+          .findFirst()
+          .orElseThrow();
+    } catch (IOException _) {
+      return "";
+    }
   }
 }
