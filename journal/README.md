@@ -92,6 +92,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [An account's history](history.md) | Ids that number the lines, a count in place of a lock, and backups that work late lines out again | |
 | [Holds and keys that end by themselves](expiry.md) | Who ends a key, by which clock, and a million at once | |
 | [Combined writes](combined-writes.md) | Plain writes of the same keys share a commit | |
+| [What bounds the wait at a short account](one-place-for-a-debit.md) | An id has one place, a coordinator calls its wait off, and nothing passes a drain | |
 
 ## Overload
 
@@ -109,6 +110,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Delegates](delegates.md) | In a large cluster, a few nodes coordinate for a hot shard, so that its messages share packets | |
 | [Stalls that feed themselves](stalls.md) | Slow syncs, the time to an outcome, and requests that give way to later replies | |
 | [Reads behind a lost shard](reads-behind-a-lost-shard.md) | Why a hot key on a sound shard cannot be read while another is out. Not cured | |
+| [A budget of rate times time for shed clients](shed-budget.md) | It won on three nodes and lost on twelve, so it is not in the product | |
 
 ## Placement
 
@@ -183,6 +185,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Type numbers](type-numbers.md) | A table numbers the types, so a rename changes no byte | |
 | [How a stored record may change](schema-evolution.md) | It may gain an optional last field or retire one, and old folders test that | |
 | [The young generation](young-generation.md) | Rarer pauses take the calm p99 under 50 ms | |
+| [A log that goes round fewer bytes](log-footprint.md) | Compression and earlier saves end the bursts of slow syncs | |
+| [Fewer merges, at different times](even-merges.md) | Each shard has limits of its own | |
 
 ## Operating it
 
@@ -267,6 +271,10 @@ One file for each key decision: the problem, the options with their numbers, and
 | [The tests that changed after 0.2.0](review-of-changed-tests-0.3.md) | An independent reading, with those that became weaker | |
 | [Unsteady tests](unsteady-tests.md) | Why a lone write of 7 MiB was refused in a test, and what makes tests on real processes steady | |
 | [An independent test of holds and copies](independent-test-of-holds-and-copies.md) | Four ways to lose a hold's money with no fault, and none under faults | |
+| [An independent test of cursors, exports and scans](independent-test-of-cursors-and-scans.md) | Two wrong answers, in scans and in the time that `feed` prints | |
+| [An independent test of short accounts and scans](independent-test-of-short-accounts-and-scans.md) | No wrong payment. A fix had got scans refused | |
+| [An independent test of the checker's constants](independent-test-of-the-checkers-constants.md) | Eight faults, of which four are false passes | |
+| [An independent test of tombstones and compression](independent-test-of-tombstones-and-compression.md) | No lost row | |
 
 ## Bugs that aimed attacks found
 
@@ -669,7 +677,9 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B720 | [The shard's model refused attempts for a seal that it never told](bug-720-a-seal-that-nobody-told.md) | Fixed in the model |
 | B781, B782 | [A `MULTI` counted lines that were not durable; `XTRIM` went on in a stream that began again](history.md) | Fixed before any release |
 | B890 to B893 | [A hold's money vanished after a void, or into an overdue target](independent-test-of-holds-and-copies.md) | Fixed before any release |
+| B2005 | [A key that was always read refused its writers after a burst of adds](bug-2005-debt-to-adds.md) | Fixed |
 | B2010 | [A starting node answers `TXN.STATUS` with `-INDOUBT`](bug-2010-status-in-doubt.md) | Fixed |
+| B2011 | [One client's pipeline gets other clients' writes refused](bug-2011-one-pipeline-refuses-other-writes.md) | Fixed |
 | B2012 | [A Java client of a cold copy paid in the original](bug-2012-client-of-a-copy-pays-in-the-original.md) | Fixed in part |
 | B2013 | [`NODES` kept the addresses of the founding](bug-2013-nodes-lists-old-addresses.md) | Fixed |
 | B2015 | [After a restore with a longer retention time, a payment that had committed was `Expired`](bug-2015-a-longer-retention-time.md) | Fixed in the Java client |
@@ -679,26 +689,32 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B2027 | [A bit that flipped during a backup got a valid SHA-256](bug-2027-backup-seals-a-flipped-bit.md) | Fixed |
 | B2028 | [A record's constructor runs again after every step](bug-2028-record-constructor.md) | Fixed |
 | B2029 | [A model got abstracted inputs where it was refined, and raw ones where it stood in](bug-2029-model-gets-two-kinds-of-input.md) | Fixed |
-| B2030 | [A plan was accepted though its monitor never saw what it watches](bug-2030-monitor-sees-nothing.md) | Fixed in part |
+| B2030 | [A plan was accepted though its monitor never saw what it watches](bug-2030-monitor-sees-nothing.md) | Fixed |
 | B2031 | [A plan took two pieces for the same, though they built their created machines differently](bug-2031-pieces-known-by-a-sample.md) | Fixed |
+| B2033 | [A `SearchingValidator`'s late excerpt does not replay](bug-2033-late-excerpt-does-not-replay.md) | Fixed |
+| B2034 | [A model with an `EnumMap` or a comparator has no excerpt](bug-2034-excerpt-of-an-enum-map-or-a-lambda.md) | Fixed in part |
+| B2035 | [An edit to a created machine is blamed on the model](bug-2035-created-machine-shifts-the-blame.md) | Fixed |
 | B2036 | [A library that throws or hangs in the test of `Host.offer` crashes or hangs the checker](bug-2036-test-of-a-request.md) | Fixed |
 | B2037 | [`stop()` and `create` of a machine's own name restart it only in the checker](bug-2037-stop-and-create.md) | Fixed |
-| B2038 | [A constant of a plain class is copied, so `equals` stops finding it](bug-2038-constant-is-copied.md) | Fixed in part |
+| B2038 | [A constant of a plain class is copied, so `equals` stops finding it](bug-2038-constant-is-copied.md) | Fixed |
 | B2039 | [A handler's `catch` swallows the checker's own objection](bug-2039-caught-objection.md) | Fixed |
 | B2040 | [A pass outlives an edit to a jar that a manifest names](bug-2040-jar-that-a-manifest-names.md) | Fixed |
+| B2041 | [A sibling cannot create a machine by name](bug-2041-sibling-cannot-create-by-name.md) | Fixed |
 | B2042 | [Conformance takes a machine's stop for a crash](bug-2042-stop-taken-for-a-crash.md) | Fixed |
 | B2043 | [A restore took in a damaged table file, which later cost all replicas of its shard](bug-2043-restore-adopts-a-damaged-table.md) | Fixed |
-| B2044 | [A copy and its original took each other's feed cursors](bug-2044-cursor-of-a-copy.md) | Fixed in part |
+| B2044 | [A copy and its original took each other's feed cursors](bug-2044-cursor-of-a-copy.md) | Fixed |
 | B2045 | [Two keys with one cursor made a range's `SCAN` loop](bug-2045-two-keys-with-one-cursor.md) | Fixed |
 | B2050 | [A check passes if its invariant reads a monitor that the factory has captured](bug-2050-captured-monitor.md) | Fixed |
 | B2051 | [An exhaustive search never loses both the first and the 65th node](bug-2051-nodes-0-and-64-are-one.md) | Fixed |
 | B2052 | [Conformance passes a wrong run, since `ceiling` loses a change](bug-2052-ceiling-loses-a-change.md) | Fixed |
 | B2053 | [Conformance passes a wrong run, since a spilled value loses its sharing](bug-2053-spilled-value-loses-its-sharing.md) | Fixed |
 | B2054 | [A torn end of RocksDB's manifest was taken for damage](bug-2054-torn-manifest.md) | Fixed |
+| B2056 | [A deleted or emptied range rewrote its whole shard](bug-2056-a-range-rewrites-its-shard.md) | Fixed |
 | B2062, B2063, B2071, B2072 and B2073 | [Mistakes in the documents](bug-2062-mistakes-in-the-documents.md) | The documents are corrected |
 | B2064 | [`status` calls a zone dispensable that is not](bug-2064-dispensable-zone.md) | Fixed |
 | B2065 | [A secret of one newline was accepted](bug-2065-guessable-secret.md) | Fixed |
 | B2066 | [`status` gave a false cure for a node with another secret](bug-2066-status-and-another-secret.md) | Fixed |
+| B2074 | [Debits of a hot account with little money hung](bug-2074-hot-accounts-hang.md) | Fixed up to round trips of 50 ms |
 | B2076 | [After a kept copy, a resend pays twice](bug-2076-a-kept-copy-has-no-history.md) | Fixed |
 | B2077 | [`guard add` took a refused connection for a stopped node](bug-2077-refused-is-not-stopped.md) | Fixed |
 | B2078 | [`recover` of a split's child leaves transfers half applied, and does not say so](bug-2078-an-adopted-copy-drops-its-votes.md) | Fixed |
@@ -721,8 +737,26 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B2136 | [The limit of 16,384 operations counted ops that the client had not sent](bug-2136-limit-counts-hidden-ops.md) | Fixed |
 | B2170 | [A timer whose earliest time is after its latest passes the checker](bug-2170-timer-with-no-range.md) | Fixed |
 | B2171 | [An attempt keeps its keys after a reconciliation](bug-2171-an-orphan-after-reconciliation.md) | Open |
-| B2180 | [A backup and the feed lack a line after a trim](bug-2180-a-trim-after-a-backup.md) | Open |
-| B2190 | [Conformance gives a model abstracted inputs](bug-2190-conformance-erases-inputs.md) | Fixed in part |
-| B2191 | [An immutable constant that points back to itself is refused](bug-2191-constant-with-a-cycle.md) | Fixed in part |
+| B2180 | [A backup and the feed lack a line after a trim](bug-2180-a-trim-after-a-backup.md) | Fixed |
+| B2181 | [A decline names a later op after a short balance](bug-2181-a-decline-names-a-later-op.md) | Fixed |
+| B2190 | [Conformance gives a model abstracted inputs](bug-2190-conformance-erases-inputs.md) | Fixed |
+| B2191 | [An immutable constant that points back to itself is refused](bug-2191-constant-with-a-cycle.md) | Fixed |
 | B2192 | [An `abstractionOf` that reads the model's state gives it two meanings](bug-2192-abstraction-reads-the-state.md) | Fixed |
-| B2193 | [A plan takes pieces with constants that look alike for the same](bug-2193-plan-confuses-constants.md) | Fixed in part |
+| B2193 | [A plan takes pieces with constants that look alike for the same](bug-2193-plan-confuses-constants.md) | Fixed |
+| B2194 | [A handler's `catch` swallows a failed assertion](bug-2194-handler-swallows-an-assertion.md) | Fixed |
+| B2205 | [A thread that stood still refuses a request before its time](bug-2205-a-stalled-thread-refuses-early.md) | Fixed |
+| B2260 | [`SCAN` guessed whether a key was overdue](bug-2260-scan-guesses-the-time.md) | Fixed |
+| B2261 | [The time that `feed` prints could be too early](bug-2261-the-feeds-time-is-too-early.md) | Fixed |
+| B2262 | [A scan left out an overdue key that then stayed](bug-2262-an-overdue-key-stays.md) | Fixed |
+| B2263 | [The time that `feed` prints rests on a former leader's clock](bug-2263-a-former-leaders-clock.md) | Open |
+| B2270 | [A plan passes though a neighbour depends on what a model erases](bug-2270-neighbour-depends-on-what-is-erased.md) | Fixed |
+| B2271 | [A model catches a validator's refusal](bug-2271-model-catches-a-validators-refusal.md) | Fixed |
+| B2272 | [A constant that holds an array is copied, and no longer equals itself](bug-2272-copied-constant-equals-nothing.md) | Open |
+| B2273 | [A `SearchingValidator` knows no constants](bug-2273-searching-validator-knows-no-constants.md) | Open |
+| B2274 | [An excerpt copies constants, and replays as a pass](bug-2274-excerpt-copies-constants.md) | Open |
+| B2275 | [`replay` refuses an excerpt that conformance has written](bug-2275-excerpt-names-a-refused-class.md) | Open |
+| B2276 | [A sound plan is refused once the agent has loaded](bug-2276-plan-is-refused-once-the-agent-loads.md) | Open |
+| B2277 | [A plan takes an equal object for a constant](bug-2277-plan-takes-an-equal-object-for-a-constant.md) | Open |
+| B2278 | [A plan that is verified in a static initializer confuses its constants](bug-2278-plan-in-a-static-initializer.md) | Fixed |
+| B2279 | [The second JVM gets a copy of a constant](bug-2279-second-jvm-gets-a-copy-of-a-constant.md) | Open |
+| B2290 | [A scan is refused beside keys that end and are set again](bug-2290-scan-beside-short-lived-keys.md) | Fixed |

@@ -28,7 +28,7 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2002 | `receipts-abort-themselves` | Shows |  | Open, with this test |
 | B2003 | `doubt-fills-a-sound-shard` | Shows |  | Open, with this test |
 | B2004 | `large-part-comes-late` | Passes |  |  |
-| B2005 | `debt-to-adds-stays` | Shows |  | Open, with this test |
+| B2005 | `debt-to-adds-stays` | Shows |  | [Fixed since](bug-2005-debt-to-adds.md) |
 | B2006 | `hung-disk-deafens-a-ready-node` | Shows | Shows | Open, with this test |
 | B2007 | `stop-waits-for-a-slow-disk` | Passes |  |  |
 | B2008 | `sigterm-during-a-start` | Shows | Shows | Open, with this test |
@@ -89,7 +89,7 @@ One pass does not prove a fix, since several scripts depend on a race. Bugs that
 | B2071 | `documents-as-typed trial` | Shows | Passes | [The page is fixed](bug-2062-mistakes-in-the-documents.md) |
 | B2072 | `documents-as-typed traces` | Shows | Passes | [The page is fixed](bug-2062-mistakes-in-the-documents.md) |
 | B2073 | `documents-as-typed multi` | Shows | Passes | [The page is fixed](bug-2062-mistakes-in-the-documents.md) |
-| B2074 | `hot-account-hangs` | Not run | Shows | Open, with this test |
+| B2074 | `hot-account-hangs` | Not run | Shows | [Fixed since](bug-2074-hot-accounts-hang.md) |
 | B2105 | `deleting-keys-fills-the-disks` | Shows | Shows | Open, with this test |
 | B2107 | `repair-waits-on-a-filled-spare` | Shows | Shows | Open, with this test |
 | B2108 | `parallel-load-overruns-the-reserve` | Shows | Shows | Open, with this test |
