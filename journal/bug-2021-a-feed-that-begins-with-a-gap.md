@@ -21,6 +21,8 @@ Two shards that share no transaction have nothing but clocks to compare their pa
 | B2146 | With one clock 200 ms behind, 17 to 27 payments that every shard had kept were left out | Clocks within 250 ms were compared with no margin | The measured difference is the margin, for what is left out |
 | B2182 | With one clock 60 ms behind, a payment that was sent after the printed time was left out | The measured difference is a lower bound, and slow first answers hid it | The printed time has the whole 250 ms as its margin. The gap before that time remains |
 
+Since [B2263](bug-2263-a-former-leaders-clock.md), the printed time rests on no node's clock, has no margin, and is always given. Clocks only choose what is left out.
+
 **What is left.** While the clocks differ, the lines from before the printed time may have gaps. A clock that was behind, and has been put right or has lost the lead, cannot be seen. Its shard's oldest lines may then be among those that are counted and left out.
 
 | Not chosen | Why |

@@ -8,6 +8,6 @@
 
 **Cost.** After slow first answers, the printed time is later than it need be. The same lines are printed.
 
-**What is left.** Only the present leaders' clocks are measured: [B2263](bug-2263-a-former-leaders-clock.md).
+**Replaced.** Only the present leaders' clocks were measured. The fix of [B2263](bug-2263-a-former-leaders-clock.md) has no margin, and no upper bound.
 
-**Test.** `FeedStartTest.theTimeHoldsThoughSlowAnswersHideAClockThatIsFarBehind`.
+**Test.** `FeedStartTest.andThoughSlowAnswersHideAClockThatIsStillBehind`.

@@ -16,6 +16,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -135,13 +136,13 @@ public final class FeedCommand implements Callable<Integer> {
       return;
     }
     PrintWriter err = spec.commandLine().getErr();
-    err.println(
-        start
-            .completeAfter()
-            .map(time -> "The feed has all that was sent after " + time + ", by the nodes' clocks.")
-            .orElse(
-                "The nodes' clocks disagree, so the feed cannot tell from when it is complete. One"
-                    + " shard's lines may begin later than another's."));
+    Instant nowRoundedUp = Instant.ofEpochMilli(System.currentTimeMillis() + 1);
+    err.printf(
+        "The feed has all that was sent after %s, by this machine's clock.%n",
+        nowRoundedUp.minus(start.completeFor()));
+    if (!start.trustsClocks()) {
+      err.println("The nodes' clocks disagree, so its lines from before then may have gaps.");
+    }
     if (start.leftOut() > 0) {
       err.printf(
           "It leaves out %d earlier transactions, since not all shards have kept theirs. They"

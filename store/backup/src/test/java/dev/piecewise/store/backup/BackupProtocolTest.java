@@ -27,6 +27,7 @@ class BackupProtocolTest implements BackupSink {
           0,
           false,
           0,
+          0,
           0);
 
   private final BackupProtocol protocol = new BackupProtocol(List.of(), 10, 0, 100, 1_000);

@@ -245,7 +245,8 @@ final class BackupHandler {
     long undecidedFrom =
         changes.atEnd() ? changeLog.undecidedFrom() : changes.batches().getLast().undecidedFrom();
     return previous == changes.after()
-        ? new Backup.FeedChanges(changes, undecidedFrom, last, context.clockMillis())
+        ? new Backup.FeedChanges(
+            changes, undecidedFrom, last, context.clockMillis(), changeLog.ticks())
         : new Backup.NotSubscribed();
   }
 

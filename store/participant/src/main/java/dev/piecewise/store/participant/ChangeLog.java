@@ -73,6 +73,7 @@ final class ChangeLog {
   private int author;
   private long trimmed;
   private long loggedBytes;
+  private int ticks;
 
   /** Null unless the next write has a batch, whose number is {@code sequence}. */
   private OpenBatch open;
@@ -102,6 +103,7 @@ final class ChangeLog {
     author = head.author();
     trimmed = head.trimmed();
     loggedBytes = head.loggedBytes();
+    ticks = head.tick();
     head.subscriptions().forEach(it -> subscriptions.put(it.subscriber(), it));
     feed = head.feed().orElse(null);
     recoveredOrigin = isOn() ? head.origin() : null;
@@ -164,15 +166,15 @@ final class ChangeLog {
   }
 
   /** Turns the feed on, or keeps it on. It begins with the batches that backups have kept. */
-  void keepFeed(int ticks, boolean byReader, Context context) {
+  void keepFeed(int forTicks, boolean byReader, Context context) {
     if (feed == null) {
       leaveGapIfOff(context);
       skipSequences(context);
-      feed = FeedRetention.after(trimmed).renewed(ticks, byReader, loggedBytes);
+      feed = FeedRetention.after(trimmed).renewed(forTicks, byReader, loggedBytes);
       beginSegment();
     }
     long limit = feed.lapsesAtBytes();
-    feed = feed.renewed(ticks, byReader, loggedBytes);
+    feed = feed.renewed(forTicks, byReader, loggedBytes);
     // So the first read after each tick is logged, before it is answered.
     if (byReader && feed.lapsesAtBytes() != limit) {
       logHead();
@@ -262,6 +264,11 @@ final class ChangeLog {
         : open != null ? open.previousAuthor : author;
   }
 
+  /** See {@link ChangeBatch#tick}. */
+  int ticks() {
+    return ticks;
+  }
+
   void tick(Context context) {
     timerSet = false;
     if (!isOn()) {
@@ -272,6 +279,7 @@ final class ChangeLog {
       context.mark("ended an idle subscription");
     }
     if (feed != null) {
+      ticks++;
       ageFeed(context);
     }
     trim();
@@ -400,7 +408,8 @@ final class ChangeLog {
             prepared.oldestStamp(),
             open.inherited,
             author,
-            open.previousAuthor);
+            open.previousAuthor,
+            ticks);
     open = null;
     forgetCommitted();
     latest.add(batch);
@@ -441,6 +450,7 @@ final class ChangeLog {
             loggedBytes,
             List.copyOf(subscriptions.values()),
             Optional.ofNullable(feed),
-            author));
+            author,
+            ticks));
   }
 }

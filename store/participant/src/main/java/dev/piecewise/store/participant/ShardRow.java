@@ -486,6 +486,7 @@ public sealed interface ShardRow extends Table.Sized {
    * @param trimmed the batches up to this one are deleted
    * @param loggedBytes the weight of all batches so far
    * @param author the {@linkplain ChangeBatch#author author} of {@code sequence}
+   * @param tick see {@link ChangeBatch#tick}
    */
   record ChangeLogHead(
       LogDependency origin,
@@ -494,7 +495,8 @@ public sealed interface ShardRow extends Table.Sized {
       long loggedBytes,
       List<Subscription> subscriptions,
       Optional<FeedRetention> feed,
-      int author)
+      int author,
+      int tick)
       implements ShardRow {
     public ChangeLogHead {
       subscriptions = List.copyOf(subscriptions);

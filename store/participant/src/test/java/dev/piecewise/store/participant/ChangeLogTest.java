@@ -137,6 +137,23 @@ class ChangeLogTest {
     assertThat(readAfter(cursor)).isInstanceOf(Backup.FeedChanges.class);
   }
 
+  /** B2263. Each leader loses the part of a tick that it had begun. */
+  @Test
+  void theTicksSinceABatchOutlastItsLeaderAndNeverRunAheadOfTime() {
+    long cursor = backUp();
+    passTicks(2);
+    pay();
+    int paid = changesAfter(cursor).batches().getLast().tick();
+    assertThat(paid).isEqualTo(2);
+
+    for (int leader = 0; leader < 4; leader++) {
+      table.beginNextLeadership(store.simulation.contextOf(Table.REPLICA.at(0, "0")));
+      store.simulation.runFor(Backup.LEASE_TICK.multipliedBy(7).dividedBy(4));
+    }
+
+    assertThat(((Backup.FeedChanges) readAfter(cursor)).tick() - paid).isEqualTo(4);
+  }
+
   @Test
   void backupsDoNotKeepOnAFeedWhoseReaderHasGone() {
     readAfter(backUp());
@@ -219,7 +236,7 @@ class ChangeLogTest {
     long ahead = 1L << 50;
     var head =
         new ShardRow.ChangeLogHead(
-            new LogDependency(0, 1, 1, 1, 1), ahead, ahead, 0, List.of(), Optional.empty(), 0);
+            new LogDependency(0, 1, 1, 1, 1), ahead, ahead, 0, List.of(), Optional.empty(), 0, 0);
     recoverWith(Map.of(RowKeys.CHANGE_LOG_HEAD, head));
   }
 

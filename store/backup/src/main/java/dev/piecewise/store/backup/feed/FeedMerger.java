@@ -198,11 +198,12 @@ final class FeedMerger {
       }
     }
     long millis = log.millis();
+    int tick = log.batch().tick();
     log.pass();
     if (!lead.isEmpty()) {
-      start.passedUntold(millis);
+      start.passedUntold(log.firstSlot, tick, millis);
     } else if (!transaction.isEmpty()) {
-      entryOf(transaction).filter(_ -> start.admits(millis)).ifPresent(sink);
+      entryOf(transaction).filter(_ -> start.admits(log.firstSlot, tick, millis)).ifPresent(sink);
     }
     return true;
   }

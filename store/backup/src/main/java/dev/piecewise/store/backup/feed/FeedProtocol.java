@@ -104,7 +104,7 @@ public final class FeedProtocol {
       merger.beginAfter(shard, batches.getFirst().sequence());
     }
     askedSlots.remove(call.slot());
-    merger.start.noteClock(answer.clockMillis());
+    merger.start.noteAnswer(call.slot(), answer);
     merger.read(shard, log, log.add(call.number(), reply.position(), answer, lastNumber));
     discover(reply.slots().last() + 1);
     hasBegun |= logs.values().stream().allMatch(it -> it.hasAnsweredAfter(0));

@@ -7,26 +7,14 @@ public final class LeaderClocks {
 
   private long leastOffset = Long.MAX_VALUE / 2;
 
-  /** No clock is further ahead of it than the first, nor less far than the second. */
-  private long ceiling = Long.MIN_VALUE / 2;
-
-  private long floor = Long.MAX_VALUE / 2;
-
   /** A clock showed {@code millis} at some moment between the other two times. */
   public synchronized void hear(long millis, long askedAt, long heardAt) {
     greatestOffset = Math.max(greatestOffset, millis - heardAt);
     leastOffset = Math.min(leastOffset, millis - askedAt);
-    ceiling = Math.max(ceiling, millis - askedAt);
-    floor = Math.min(floor, millis - heardAt);
   }
 
   /** Two of them differ by at least so much. A slow answer never raises it. */
   public synchronized long skewMillis() {
     return Math.max(0, greatestOffset - leastOffset);
-  }
-
-  /** No two differ by more. A slow answer raises it. */
-  public synchronized long mostSkewMillis() {
-    return Math.max(0, ceiling - floor);
   }
 }

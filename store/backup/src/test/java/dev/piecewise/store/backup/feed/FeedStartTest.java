@@ -11,7 +11,6 @@ import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.shard.Subtransaction;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +19,8 @@ import org.junit.jupiter.api.Test;
 /** B2021. Two shards that share no transaction. Each transaction is named by its time. */
 class FeedStartTest {
   private static final int HALF = Slots.COUNT / 2;
+  private static final long TICK = Backup.LEASE_TICK.toMillis();
+  private static final long NOW = 100_000;
   private static final List<SlotRange> SLOTS =
       List.of(new SlotRange(0, HALF - 1), new SlotRange(HALF, Slots.COUNT - 1));
 
@@ -27,12 +28,15 @@ class FeedStartTest {
   private final List<List<Long>> logs =
       List.of(new ArrayList<>(List.of(10L, 20L, 30L, 60L)), new ArrayList<>(List.of(40L, 50L)));
 
+  /** How far behind the clock was that dated each log's batches. */
+  private final long[] behind = new long[2];
+
   @Test
   void itBeginsWhereTheShortestLogDoesAndGivesACursorForTheRest() {
     FeedProtocol feed = feedAfter(Optional.empty());
 
     assertThat(read(feed)).containsExactly(50L, 60L);
-    assertThat(feed.start().completeAfter()).contains(Instant.ofEpochMilli(40 + 250));
+    assertThat(completeAfter(feed)).isBetween(40L, 40 + 2 * TICK);
     assertThat(feed.start().leftOut()).isEqualTo(2);
     assertThat(read(feedAfter(Optional.of(feed.start().earliest()))))
         .containsExactly(20L, 30L, 50L, 60L);
@@ -56,37 +60,71 @@ class FeedStartTest {
     feed.start().noteSkew(clocksApart(15, 0));
 
     assertThat(read(feed)).containsExactly(30L, 50L, 60L);
-    assertThat(feed.start().completeAfter()).contains(Instant.ofEpochMilli(40 + 250));
+    assertThat(completeAfter(feed)).isBetween(40L, 40 + 2 * TICK);
   }
 
-  /** B2261. The shortest log may have begun at 640 by the other shard's clock. */
+  /** B2263. The leader of now has a right clock. */
   @Test
-  void theTimeHoldsThoughSlowAnswersHideAClockThatIsFarBehind() {
+  void theTimeHoldsThoughALogBeganByAClockThatWasBehind() {
+    setLogs(List.of(10_000L, 70_000L), List.of(44_999L, 80_000L));
+    behind[1] = 30_000;
+    FeedProtocol feed = feedAfter(Optional.empty());
+
+    assertThat(read(feed)).containsExactly(80_000L, 70_000L);
+    assertThat(completeAfter(feed)).isBetween(44_999L, 44_999L + 2 * TICK);
+  }
+
+  /** B2263. By its time, the transaction is from before the other log began. */
+  @Test
+  void andThoughSuchAClockHasATransactionLeftOut() {
+    setLogs(List.of(10_000L, 62_000L, 90_000L), List.of(40_000L, 80_000L));
+    behind[0] = 30_000;
+    FeedProtocol feed = feedAfter(Optional.empty());
+
+    assertThat(read(feed)).containsExactly(90_000L, 80_000L);
+    assertThat(completeAfter(feed)).isBetween(62_000L, 62_000L + 2 * TICK);
+  }
+
+  /** B2261. */
+  @Test
+  void andThoughSlowAnswersHideAClockThatIsStillBehind() {
+    setLogs(List.of(10_000L, 70_000L), List.of(40_000L, 80_000L));
+    behind[1] = 600;
     FeedProtocol feed = feedAfter(Optional.empty());
     feed.start().noteSkew(clocksApart(600, 500));
     read(feed);
 
-    assertThat(feed.start().completeAfter().orElseThrow())
-        .isAfterOrEqualTo(Instant.ofEpochMilli(40 + 600));
+    assertThat(completeAfter(feed)).isBetween(40_000L, 40_000L + 2 * TICK);
+  }
+
+  @Test
+  void aLogThatHasJustBegunIsCompleteFromNow() {
+    setLogs(List.of(10_000L, 70_000L), List.of(NOW));
+    FeedProtocol feed = feedAfter(Optional.empty());
+    read(feed);
+
+    assertThat(completeAfter(feed)).isEqualTo(NOW);
   }
 
   @Test
   void aClockThatWasAheadHidesNothing() {
-    logs.get(1).clear();
-    logs.get(1).add(1_000_000L);
+    logs.get(1).removeLast();
+    behind[1] = -1_000_000;
     FeedProtocol feed = feedAfter(Optional.empty());
 
     assertThat(read(feed)).containsExactly(20L, 30L, 60L);
-    assertThat(feed.start().completeAfter()).isEmpty();
+    assertThat(feed.start().trustsClocks()).isFalse();
+    assertThat(completeAfter(feed)).isBetween(40L, 40 + 2 * TICK);
   }
 
   @Test
-  void clocksThatDisagreeLeaveNothingOutAndGiveNoTime() {
+  void clocksThatDisagreeLeaveNothingOut() {
     FeedProtocol feed = feedAfter(Optional.empty());
     feed.start().noteSkew(clocksApart(251, 0));
 
     assertThat(read(feed)).containsExactly(20L, 30L, 50L, 60L);
-    assertThat(feed.start().completeAfter()).isEmpty();
+    assertThat(feed.start().trustsClocks()).isFalse();
+    assertThat(completeAfter(feed)).isBetween(40L, 40 + 2 * TICK);
   }
 
   @Test
@@ -100,6 +138,16 @@ class FeedStartTest {
 
     clocks.hear(1_009_500, 10_000, 10_010);
     assertThat(clocks.skewMillis()).isEqualTo(500);
+  }
+
+  private void setLogs(List<Long> first, List<Long> second) {
+    logs.forEach(List::clear);
+    logs.getFirst().addAll(first);
+    logs.getLast().addAll(second);
+  }
+
+  private static long completeAfter(FeedProtocol feed) {
+    return NOW - feed.start().completeFor().toMillis();
   }
 
   private static LeaderClocks clocksApart(long millis, long roundTripMillis) {
@@ -143,17 +191,18 @@ class FeedStartTest {
               commits,
               before,
               0,
-              millis,
+              millis - behind[shard],
               Long.MAX_VALUE,
               false,
               0,
-              0));
+              0,
+              (int) (millis / TICK)));
     }
     var changes = new Backup.Changes(after, 0, batches, true);
     return new Backup.Reply(
         call.number(),
         SLOTS.get(shard),
         LogDependency.startOf(shard).at(0, times.size()),
-        new Backup.FeedChanges(changes, Long.MAX_VALUE, times.size(), 100));
+        new Backup.FeedChanges(changes, Long.MAX_VALUE, times.size(), NOW, (int) (NOW / TICK)));
   }
 }

@@ -110,13 +110,14 @@ class ForeignCursorTest {
               Long.MAX_VALUE,
               false,
               authors[next],
-              authors[next - 1]));
+              authors[next - 1],
+              0));
     }
     var changes = new Backup.Changes(after, authors[after], batches, true);
     return new Backup.Reply(
         call.number(),
         new SlotRange(call.slot(), call.slot() + HALF - 1),
         LogDependency.startOf(call.slot() / HALF).at(0, log.length()),
-        new Backup.FeedChanges(changes, Long.MAX_VALUE, log.length(), 0));
+        new Backup.FeedChanges(changes, Long.MAX_VALUE, log.length(), 0, 0));
   }
 }

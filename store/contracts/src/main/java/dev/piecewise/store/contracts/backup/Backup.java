@@ -175,8 +175,10 @@ public final class Backup {
    *     position, commits here in no later batch than these
    * @param last the last batch that the shard has committed
    * @param clockMillis what the leader's clock shows now
+   * @param tick the log's {@linkplain ChangeBatch#tick count} now
    */
-  public record FeedChanges(Changes changes, long undecidedFrom, long last, long clockMillis)
+  public record FeedChanges(
+      Changes changes, long undecidedFrom, long last, long clockMillis, int tick)
       implements Answer {}
 
   /**

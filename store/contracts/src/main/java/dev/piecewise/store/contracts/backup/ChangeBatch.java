@@ -23,6 +23,8 @@ import java.util.Optional;
  * @param author a random name of the process that wrote it, or 0 if that was of version 1 or 2.
  *     Copies of a log give the same sequences out, but never under the same author
  * @param previousAuthor that of {@code previous}
+ * @param tick how many {@linkplain Backup#LEASE_TICK ticks} the log had counted when it was
+ *     written. Each lasts at least its time, whoever leads and whatever the clocks show
  */
 public record ChangeBatch(
     long sequence,
@@ -35,7 +37,8 @@ public record ChangeBatch(
     long undecidedFrom,
     boolean inherited,
     int author,
-    int previousAuthor) {
+    int previousAuthor,
+    int tick) {
   public ChangeBatch {
     dependencies = List.copyOf(dependencies);
     commits = List.copyOf(commits);
