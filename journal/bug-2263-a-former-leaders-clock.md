@@ -24,3 +24,6 @@ It assumes that no monotonic timer runs fast, and it is as right as the reader's
 
 **Tests.** `FeedStartTest.theTimeHoldsThoughALogBeganByAClockThatWasBehind` and `andThoughSuchAClockHasATransactionLeftOut`. The old reader's time was 30 s and 22 s too early in them.
 `ChangeLogTest.theTicksSinceABatchOutlastItsLeaderAndNeverRunAheadOfTime` holds the count to the time.
+
+On real processes, the first script passes, but its feed is so young that the time covers few payments or none. A longer one had two shards and a clock 20 s behind, whose node led both, one and none, and was then set right. A kill and a split followed.
+Its six feeds lacked none of the 105 to 1,096 payments after their times, which were 8 to 13 s later than they need have been.
