@@ -748,7 +748,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B2260 | [`SCAN` guessed whether a key was overdue](bug-2260-scan-guesses-the-time.md) | Fixed |
 | B2261 | [The time that `feed` prints could be too early](bug-2261-the-feeds-time-is-too-early.md) | Fixed |
 | B2262 | [A scan left out an overdue key that then stayed](bug-2262-an-overdue-key-stays.md) | Fixed |
-| B2263 | [The time that `feed` prints rests on a former leader's clock](bug-2263-a-former-leaders-clock.md) | Open |
+| B2263 | [The time that `feed` prints rests on a former leader's clock](bug-2263-a-former-leaders-clock.md) | Fixed |
 | B2270 | [A plan passes though a neighbour depends on what a model erases](bug-2270-neighbour-depends-on-what-is-erased.md) | Fixed |
 | B2271 | [A model catches a validator's refusal](bug-2271-model-catches-a-validators-refusal.md) | Fixed |
 | B2272 | [A constant that holds an array is copied, and no longer equals itself](bug-2272-copied-constant-equals-nothing.md) | Open |
