@@ -274,6 +274,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [An independent test of cursors, exports and scans](independent-test-of-cursors-and-scans.md) | Two wrong answers, in scans and in the time that `feed` prints | |
 | [An independent test of short accounts and scans](independent-test-of-short-accounts-and-scans.md) | No wrong payment. A fix had got scans refused | |
 | [An independent test of the checker's constants](independent-test-of-the-checkers-constants.md) | Eight faults, of which four are false passes | |
+| [An independent test of the feed's time, and of scans](independent-test-of-the-feeds-time-and-scans.md) | No wrong answer. Scans are refused beside some short holds | |
 | [An independent test of tombstones and compression](independent-test-of-tombstones-and-compression.md) | No lost row | |
 
 ## Bugs that aimed attacks found
@@ -760,3 +761,4 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B2278 | [A plan that is verified in a static initializer confuses its constants](bug-2278-plan-in-a-static-initializer.md) | Fixed |
 | B2279 | [The second JVM gets a copy of a constant](bug-2279-second-jvm-gets-a-copy-of-a-constant.md) | Open |
 | B2290 | [A scan is refused beside keys that end and are set again](bug-2290-scan-beside-short-lived-keys.md) | Fixed |
+| B2291 | [A scan is refused beside holds whose targets end with them](bug-2291-scan-beside-holds-whose-targets-end.md) | Open |

@@ -36,7 +36,7 @@ class FeedStartTest {
     FeedProtocol feed = feedAfter(Optional.empty());
 
     assertThat(read(feed)).containsExactly(50L, 60L);
-    assertThat(completeAfter(feed)).isBetween(40L, 40 + 2 * TICK);
+    assertThat(completeAfter(feed)).isEqualTo(TICK);
     assertThat(feed.start().leftOut()).isEqualTo(2);
     assertThat(read(feedAfter(Optional.of(feed.start().earliest()))))
         .containsExactly(20L, 30L, 50L, 60L);
@@ -60,7 +60,7 @@ class FeedStartTest {
     feed.start().noteSkew(clocksApart(15, 0));
 
     assertThat(read(feed)).containsExactly(30L, 50L, 60L);
-    assertThat(completeAfter(feed)).isBetween(40L, 40 + 2 * TICK);
+    assertThat(completeAfter(feed)).isEqualTo(TICK);
   }
 
   /** B2263. The leader of now has a right clock. */
@@ -114,7 +114,7 @@ class FeedStartTest {
 
     assertThat(read(feed)).containsExactly(20L, 30L, 60L);
     assertThat(feed.start().trustsClocks()).isFalse();
-    assertThat(completeAfter(feed)).isBetween(40L, 40 + 2 * TICK);
+    assertThat(completeAfter(feed)).isEqualTo(TICK);
   }
 
   @Test
@@ -124,7 +124,7 @@ class FeedStartTest {
 
     assertThat(read(feed)).containsExactly(20L, 30L, 50L, 60L);
     assertThat(feed.start().trustsClocks()).isFalse();
-    assertThat(completeAfter(feed)).isBetween(40L, 40 + 2 * TICK);
+    assertThat(completeAfter(feed)).isEqualTo(TICK);
   }
 
   @Test
@@ -144,6 +144,11 @@ class FeedStartTest {
     logs.forEach(List::clear);
     logs.getFirst().addAll(first);
     logs.getLast().addAll(second);
+  }
+
+  /** Each log has a count of its own. */
+  private static int tickOf(int shard, long millis) {
+    return 1_000 * shard + (int) (millis / TICK);
   }
 
   private static long completeAfter(FeedProtocol feed) {
@@ -196,13 +201,13 @@ class FeedStartTest {
               false,
               0,
               0,
-              (int) (millis / TICK)));
+              tickOf(shard, millis)));
     }
     var changes = new Backup.Changes(after, 0, batches, true);
     return new Backup.Reply(
         call.number(),
         SLOTS.get(shard),
         LogDependency.startOf(shard).at(0, times.size()),
-        new Backup.FeedChanges(changes, Long.MAX_VALUE, times.size(), NOW, (int) (NOW / TICK)));
+        new Backup.FeedChanges(changes, Long.MAX_VALUE, times.size(), NOW, tickOf(shard, NOW)));
   }
 }
