@@ -4,6 +4,10 @@
 
 **Cause.** `SnapshotWriter.addObject` refuses a static object that has to be copied only if its class has no `equals` of its own. Records and lambdas are never refused. But a record compares its arrays by identity, as a lambda does itself.
 
-**Open.** A cure: when a constant that has to be copied is first met, copy it once, and refuse it unless the copy equals it. That would also refuse machines that never compare such a constant, so it needs a full run of the store's checks.
+**Fix.** A search also notes static records and immutable collections as constants. When a constant has to be copied, it is copied once by itself, and is refused unless the copy equals it.
 
-**Test.** `checker/copied-constant-equals-nothing.py`, which is expected to fail.
+**Cost.** A machine that holds such a constant is refused even if it never compares it.
+
+**Open.** A constant that can change, and whose copy does equal it, is still copied. Code that compares it with `==` sees a difference that a node would not. To refuse these too would refuse every static wrapper of an array. A bare static array or mutable collection is copied likewise.
+
+**Tests.** `ConstantsTest.soIsAnyOtherThatItsCopyWouldNotEqual`. `checker/copied-constant-equals-nothing.py same` shows what is open, and is expected to fail.

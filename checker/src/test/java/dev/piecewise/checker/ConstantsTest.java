@@ -10,8 +10,10 @@ import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.checker.value.ObjectSnapshot;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -147,6 +149,83 @@ class ConstantsTest {
   void aConstantThatWouldHaveToBeCopiedIsRefused() {
     assertThat(violationOf(between(() -> new Greeter(1), Biller::new), OPTIONS).detail())
         .contains("Biller.tariff holds a static Tariff");
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // The mistake under test.
+  record Fees(int[] cents) {}
+
+  static final class Vain {
+    int fee;
+
+    @Override
+    public boolean equals(Object other) {
+      return super.equals(other);
+    }
+
+    @Override
+    public int hashCode() {
+      return fee;
+    }
+  }
+
+  static final class Digits {
+    final int[] all = {1};
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Digits that && Arrays.equals(all, that.all);
+    }
+
+    @Override
+    public int hashCode() {
+      return Arrays.hashCode(all);
+    }
+  }
+
+  private static IntSupplier firstOf(int[] cents) {
+    return () -> cents[0];
+  }
+
+  private static final List<Object> UNLIKE_THEIR_COPIES =
+      List.of(
+          new Fees(new int[] {1}),
+          firstOf(new int[] {1}),
+          new Vain(),
+          List.<int[]>of(new int[] {1}));
+  private static final Digits ONE = new Digits();
+
+  static final class Holder extends Idle {
+    final IntFunction<Object> constants;
+    final int which;
+    Object held;
+
+    Holder(IntFunction<Object> constants, int which) {
+      this.constants = constants;
+      this.which = which;
+    }
+
+    @Override
+    public void start(Context context) {
+      held = constants.apply(which);
+    }
+
+    @Override
+    public void receive(Object message, Context context) {
+      Require.that(!held.equals(constants.apply(which)), "it holds another");
+    }
+  }
+
+  private static Check holding(IntFunction<Object> constants, int which) {
+    return between(() -> new Greeter(1), () -> new Holder(constants, which));
+  }
+
+  @Test
+  void soIsAnyOtherThatItsCopyWouldNotEqual() {
+    for (int which = 0; which < UNLIKE_THEIR_COPIES.size(); which++) {
+      assertThat(violationOf(holding(at -> UNLIKE_THEIR_COPIES.get(at), which), OPTIONS).detail())
+          .contains("Holder.held holds a static");
+    }
+    assertThat(violationOf(holding(_ -> ONE, 0), OPTIONS).promise()).isEqualTo("it holds another");
   }
 
   private static final Tariff DEAR = new Tariff();

@@ -271,6 +271,11 @@ final class ClassLayout {
     return kind == Kind.OBJECT || kind == Kind.LAMBDA;
   }
 
+  /** Whether it matters to a picture that one of its objects is a constant. */
+  boolean mayBeConstant() {
+    return mayBeShared() || !(flat || isMutable());
+  }
+
   boolean isLikeARecord() {
     return !isMutable() && !equalsOnlyItself();
   }

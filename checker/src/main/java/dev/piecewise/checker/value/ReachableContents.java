@@ -104,7 +104,7 @@ public final class ReachableContents {
           holders.add(new Holder(object, List.of(copyOf(object))));
           continue;
         }
-        if (ClassLayout.of(object).mayBeShared()) {
+        if (ClassLayout.of(object).mayBeConstant()) {
           plainObjects.add(object);
         }
         fillCaches(object);

@@ -2,6 +2,7 @@ package dev.piecewise.checker.value;
 
 import dev.piecewise.checker.agent.IterationOrder;
 import dev.piecewise.checker.agent.NondeterminismDetector;
+import dev.piecewise.checker.agent.WeakIdentitySet;
 import dev.piecewise.checker.value.ClassLayout.Kind;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Flattens an object graph into tokens. Plain values are tokens themselves, and so are shared. */
@@ -29,6 +31,8 @@ final class SnapshotWriter {
       Set.of(Comparator.reverseOrder().getClass(), String.CASE_INSENSITIVE_ORDER.getClass());
 
   private static final int DEEPEST_KEY = 8;
+
+  private static final WeakIdentitySet LIKE_THEIR_COPIES = new WeakIdentitySet();
 
   final List<Object> tokens = new ArrayList<>(256);
   final ObjectNumbers seen = new ObjectNumbers();
@@ -54,7 +58,15 @@ final class SnapshotWriter {
   /** The numbers of those that were met again, and lead to something which must be copied. */
   private final BitSet copied = new BitSet();
 
+  /** Says which objects must be refused, if they have to be copied and would not equal the copy. */
+  private final Predicate<Object> isConstant;
+
   SnapshotWriter(Object root) {
+    this(root, SnapshotWriter::isConstantOfASearch);
+  }
+
+  SnapshotWriter(Object root, Predicate<Object> isConstant) {
+    this.isConstant = isConstant;
     add(root);
   }
 
@@ -113,11 +125,41 @@ final class SnapshotWriter {
     }
     ClassLayout classLayout = ClassLayout.of(object);
     long plain = plainValues.hashOf(object, classLayout);
-    if (plain == PlainValues.NOT_PLAIN) {
-      addCompound(object, classLayout);
-    } else {
+    if (plain != PlainValues.NOT_PLAIN) {
       token(object, (int) plain);
+      return;
     }
+    Field holder = lastField;
+    int before = mutables;
+    addCompound(object, classLayout);
+    if (mutables > before && isConstant.test(object) && !equalsItsCopy(object, classLayout)) {
+      lastField = holder;
+      throw new CannotCopy(
+          where()
+              + " holds a static "
+              + (classLayout.kind == Kind.LAMBDA ? "lambda" : classLayout.type.getSimpleName())
+              + " that can change, and its copy would not equal it. Make it an enum, or give it"
+              + " only final fields and immutable parts.");
+    }
+  }
+
+  private static boolean isConstantOfASearch(Object object) {
+    return ClassLayout.of(object).constants.contains(object)
+        && NondeterminismDetector.isSearching();
+  }
+
+  private static boolean equalsItsCopy(Object constant, ClassLayout classLayout) {
+    if (!LIKE_THEIR_COPIES.contains(constant)) {
+      if (classLayout.equalsOnlyItself()) {
+        return false;
+      }
+      Object[] picture = new SnapshotWriter(constant, _ -> false).tokens.toArray();
+      if (!new SnapshotReader(picture, false).whole().equals(constant)) {
+        return false;
+      }
+      LIKE_THEIR_COPIES.add(constant);
+    }
+    return true;
   }
 
   private void addCompound(Object object, ClassLayout classLayout) {
@@ -184,7 +226,6 @@ final class SnapshotWriter {
     requireSeeded(object);
     int number = seen.count() - 1;
     int before = mutables + reversibles;
-    Field holder = lastField;
     open(classLayout.opening);
     Object[] values = classLayout.read(object);
     for (int field = 0; field < classLayout.fields.length; field++) {
@@ -197,17 +238,6 @@ final class SnapshotWriter {
       return;
     }
     mutables++;
-    if (classLayout.constants.contains(object)
-        && classLayout.equalsOnlyItself()
-        && NondeterminismDetector.isSearching()) {
-      lastField = holder;
-      throw new CannotCopy(
-          where()
-              + " holds a static "
-              + classLayout.type.getSimpleName()
-              + " that can change, and its copy would not equal it. Make it an enum, or give it"
-              + " only final fields and immutable parts.");
-    }
   }
 
   /** One that points back to itself is met again before all its parts have been written. */
