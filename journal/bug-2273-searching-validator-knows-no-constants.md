@@ -4,6 +4,8 @@
 
 **Cause.** Only a search notes which objects are constants, and only a search refuses those that it must copy. The validator takes pictures outside any search. So it copies the first kind, and merges states that differ only in the second.
 
-**Open.** A cure: ask `StaticObjects` about each plain object of a new state, note the constants, and be inconclusive if one has to be copied. Conformance would then need the agent.
+**Fix.** The validator's pictures ask `StaticObjects` which objects are constants. States with different ones stay apart, and one that its copy would not equal makes the validation inconclusive. A model's step may initialize a class, so the validator looks again after each recorded step, and repeats that step if it finds more.
 
-**Test.** `checker/conformance-confuses-constants.py`, with `copied` or `merged`, which is expected to fail.
+**Cost.** The validator loads the agent, and lists the loaded classes once for each recorded step. What [B2272](bug-2272-copied-constant-equals-nothing.md) leaves open is open here too.
+
+**Tests.** `SearchingValidatorTest.statesWithConstantsThatLookAlikeAreNotMerged` and `aConstantThatItsCopyWouldNotEqualIsRefused`.

@@ -49,14 +49,26 @@ public final class StaticObjects {
   /** Whoever got an object from a class has begun to initialize that. No other needs a look. */
   public boolean contains(Object object) {
     if (!reached.contains(object) && asked.add(object)) {
-      List<Class<?>> initializing = initializingOnThisThread();
-      Agent.userClasses()
-          .filter(type -> !walked.contains(type))
-          .filter(type -> Agent.isInitialized(type) || initializing.contains(type))
-          .toList()
-          .forEach(this::walk);
+      lookAgain();
     }
+    return wasReached(object);
+  }
+
+  /** Whether it was among them at the last look. This is quick, and keeps nothing. */
+  public boolean wasReached(Object object) {
     return reached.contains(object);
+  }
+
+  /** Looks at the classes that were initialized since the last look. True if that found more. */
+  public boolean lookAgain() {
+    int before = reached.size();
+    List<Class<?>> initializing = initializingOnThisThread();
+    Agent.userClasses()
+        .filter(type -> !walked.contains(type))
+        .filter(type -> Agent.isInitialized(type) || initializing.contains(type))
+        .toList()
+        .forEach(this::walk);
+    return reached.size() > before;
   }
 
   private static List<Class<?>> initializingOnThisThread() {

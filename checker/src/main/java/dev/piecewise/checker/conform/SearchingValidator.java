@@ -1,6 +1,8 @@
 package dev.piecewise.checker.conform;
 
+import dev.piecewise.checker.agent.StaticObjects;
 import dev.piecewise.checker.conform.ModelStepContext.Letter;
+import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.checker.value.ObjectSnapshot;
 import dev.piecewise.machine.SharedModel;
 import java.util.ArrayDeque;
@@ -33,6 +35,9 @@ public final class SearchingValidator implements TraceValidator {
 
   private List<Candidate> candidates;
   private long explained;
+
+  /** Null until the first step. It is of this JVM, so an excerpt leaves it out. */
+  private transient StaticObjects statics;
 
   @SuppressWarnings("unchecked") // The boundary, not the model's type, says what it is sent.
   public SearchingValidator(String name, Boundary boundary, SharedModel<?> model) {
@@ -73,8 +78,17 @@ public final class SearchingValidator implements TraceValidator {
     }
     var next = new LinkedHashSet<ObjectSnapshot>();
     var allowed = new TreeSet<String>();
-    ConformanceViolation.onBrokenPromise(
-        recordedStep, () -> explore(abstracted.get(), effect, next, allowed));
+    if (statics == null) {
+      statics = new StaticObjects();
+      statics.lookAgain();
+    }
+    // A step may initialize a class, whose constants were then taken for ordinary objects.
+    do {
+      next.clear();
+      allowed.clear();
+      ConformanceViolation.onBrokenPromise(
+          recordedStep, () -> explore(abstracted.get(), effect, next, allowed));
+    } while (statics.lookAgain());
     if (next.isEmpty()) {
       throw new ConformanceViolation(
           recordedStep,
@@ -90,14 +104,14 @@ public final class SearchingValidator implements TraceValidator {
       CrashRule.Effect effect,
       Set<ObjectSnapshot> next,
       Set<String> allowed) {
-    var seen = new LinkedHashSet<>(candidates.stream().map(ObjectSnapshot::of).toList());
+    var seen = new LinkedHashSet<>(candidates.stream().map(this::pictureOf).toList());
     for (var waiting = new ArrayDeque<>(seen); !waiting.isEmpty(); ) {
       ObjectSnapshot state = waiting.remove();
       var candidate = (Candidate) state.thaw();
       Letter due = candidate.debts().dueAt(recordedStep);
       if (effect != CrashRule.Effect.NO_CRASH) {
         effect.apply(recordedStep, candidate.model(), candidate.debts());
-        next.add(ObjectSnapshot.of(candidate));
+        next.add(pictureOf(candidate));
       } else if (due != null) {
         allowed.add(due.toString());
         pay(candidate, recordedStep, next);
@@ -107,12 +121,12 @@ public final class SearchingValidator implements TraceValidator {
         for (Outcome taken :
             outcomes(state, recordedStep, (it, by) -> it.receive(recordedStep.message(), by))) {
           taken.candidate().debts().add(recordedStep, taken.sent());
-          next.add(ObjectSnapshot.of(taken.candidate()));
+          next.add(pictureOf(taken.candidate()));
         }
       }
       for (Outcome outcome : spontaneous(state, recordedStep)) {
         if (outcome.sent().isEmpty()) {
-          ObjectSnapshot further = ObjectSnapshot.of(outcome.candidate());
+          ObjectSnapshot further = pictureOf(outcome.candidate());
           if (seen.add(further)) {
             waiting.add(further);
           }
@@ -129,10 +143,17 @@ public final class SearchingValidator implements TraceValidator {
     }
   }
 
-  private static void pay(
-      Candidate candidate, RecordedStep recordedStep, Set<ObjectSnapshot> next) {
+  private ObjectSnapshot pictureOf(Candidate candidate) {
+    try {
+      return ObjectSnapshot.of(candidate, statics);
+    } catch (CannotCopy refusal) {
+      throw new ValidationInconclusive("its model cannot be copied. " + refusal.getMessage());
+    }
+  }
+
+  private void pay(Candidate candidate, RecordedStep recordedStep, Set<ObjectSnapshot> next) {
     if (candidate.debts().pay(recordedStep)) {
-      next.add(ObjectSnapshot.of(candidate));
+      next.add(pictureOf(candidate));
     }
   }
 

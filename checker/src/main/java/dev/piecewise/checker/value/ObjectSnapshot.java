@@ -62,7 +62,11 @@ public final class ObjectSnapshot {
    * original. Two such are as good as each other, unless one is a constant: code could then hold it
    * elsewhere too, and compare.
    */
-  record Shared(Object object) {
+  record Shared(Object object, boolean knownToBeStatic) {
+    Shared(Object object) {
+      this(object, false);
+    }
+
     @Override
     public boolean equals(Object other) {
       return other instanceof Shared that
@@ -75,7 +79,7 @@ public final class ObjectSnapshot {
     }
 
     private boolean isConstant() {
-      return ClassLayout.of(object).constants.contains(object);
+      return knownToBeStatic || ClassLayout.of(object).constants.contains(object);
     }
   }
 
@@ -96,6 +100,26 @@ public final class ObjectSnapshot {
     var snapshotWriter = new SnapshotWriter(root);
     snapshotWriter.requireFaithfulCopy();
     return new ObjectSnapshot(snapshotWriter.tokens.toArray(), snapshotWriter.hash);
+  }
+
+  /**
+   * Takes the picture outside a search, where nothing notes constants. They are the objects that
+   * static fields led to at the last look.
+   *
+   * @throws CannotCopy also if a constant has to be copied, and would not equal its copy
+   */
+  public static ObjectSnapshot of(Object root, StaticObjects statics) {
+    var writer =
+        new SnapshotWriter(
+            root, it -> statics.wasReached(it) && ClassLayout.of(it).mayBeConstant());
+    writer.requireFaithfulCopy();
+    Object[] tokens = writer.tokens.toArray();
+    for (int at = 0; at < tokens.length; at++) {
+      if (tokens[at] instanceof Shared(Object object, _) && statics.wasReached(object)) {
+        tokens[at] = new Shared(object, true);
+      }
+    }
+    return new ObjectSnapshot(tokens, writer.hash);
   }
 
   /**

@@ -176,7 +176,7 @@ final class SnapshotReader {
     int index = seen.size();
     seen.add(open);
     List<Object> captured = next(open.parts());
-    if (next() instanceof ObjectSnapshot.Shared(Object kept)) {
+    if (next() instanceof ObjectSnapshot.Shared(Object kept, _)) {
       seen.set(index, kept);
     } else if (seen.get(index) instanceof ObjectSnapshot.Open) {
       seen.set(index, open.shape().construct(captured.toArray()));

@@ -69,4 +69,54 @@ class SearchingValidatorTest {
     assertThatThrownBy(() -> explained(new ErasingOrders(), new Receipt(0, 4711)))
         .isInstanceOf(ConformanceViolation.class);
   }
+
+  /** Nothing uses these before a model's step does. */
+  static final class Tariff {
+    static final Tariff USUAL = new Tariff();
+    static final Tariff SPECIAL = new Tariff();
+  }
+
+  static final class Choosing extends Model {
+    Tariff tariff;
+
+    @Override
+    public void offer(Actions actions) {
+      if (tariff == null) {
+        actions.may("picks", step -> tariff = step.choose(List.of(Tariff.USUAL, Tariff.SPECIAL)));
+      }
+    }
+
+    @Override
+    public void receive(Integer order, Context context) {
+      super.receive(Tariff.SPECIAL.equals(tariff) ? order + 1 : order, context);
+    }
+  }
+
+  @Test
+  void statesWithConstantsThatLookAlikeAreNotMerged() {
+    assertThat(explained(new Choosing(), new Receipt(8, 4711))).isEqualTo(2);
+    assertThatThrownBy(() -> explained(new Choosing(), new Receipt(9, 4711)))
+        .isInstanceOf(ConformanceViolation.class);
+  }
+
+  static final class Fees {
+    static final Fees USUAL = new Fees();
+    final int[] cents = {1};
+  }
+
+  static final class Charging extends Model {
+    final Fees fees = Fees.USUAL;
+
+    @Override
+    public void receive(Integer order, Context context) {
+      super.receive(fees.equals(Fees.USUAL) ? order : order + 1, context);
+    }
+  }
+
+  @Test
+  void aConstantThatItsCopyWouldNotEqualIsRefused() {
+    assertThatThrownBy(() -> explained(new Charging(), new Receipt(8, 4711)))
+        .isInstanceOf(ValidationInconclusive.class)
+        .hasMessageContaining("Charging.fees holds a static Fees");
+  }
 }
