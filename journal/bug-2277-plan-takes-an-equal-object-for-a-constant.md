@@ -4,6 +4,8 @@
 
 **Cause.** `ObjectSnapshot.Part` takes two objects for the same if they are equal. A search lets code compare plain objects with `==`, and keeps their identity.
 
-**Open.** A cure: a constant is the same only as itself. That would refuse sound plans whose code only calls `equals`, which `PlanConstantsTest` wants accepted.
+**Fix.** A constant is the same only as itself. Records and other values are compared as before, since a search forbids `==` on them.
 
-**Test.** `checker/checker-mistakes-a-piece.py equal`, which is expected to fail.
+**Cost.** A sound plan whose code only calls `equals` is refused too, until both pieces are given the constant. `PlanConstantsTest` wanted such a plan accepted, and now wants it refused.
+
+**Test.** `PlanConstantsTest.whatEqualsAConstantIsNotTheSameAndAStaticPieceMakesNone`.

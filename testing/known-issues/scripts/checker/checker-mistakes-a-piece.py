@@ -1,6 +1,6 @@
 """A till takes only the constant `Price.FREE` for free, and wants any other price to be positive. A `main` method uses the checker on it.
 
-`equal` (B2277): a plan about a till with `new Price(0)` is accepted with a check of one with `FREE`. That check passes, and the whole fails.
+`equal` (B2277): a plan about a till with `new Price(0)` must be refused with a check of one with `FREE`. That is fixed.
 `twice` (B2276): a sound plan is accepted, and then refused, since its check was built before the agent loaded. `control` loads the agent first.
 `copied` (B2279): the right till is checked without a suite, and is inconclusive, since the second JVM gets a copy of `FREE`.
 `control` after `equal` or `copied` makes the till compare with `equals`.

@@ -178,9 +178,7 @@ public final class ObjectSnapshot {
     @Override
     public boolean equals(Object other) {
       return other instanceof Part that
-          && (Values.isSame(object, that.object)
-              || !(isStatic() || that.isStatic())
-              || object.equals(that.object));
+          && (Values.isSame(object, that.object) || !(isStatic() || that.isStatic()));
     }
 
     @Override

@@ -128,8 +128,11 @@ class PlanConstantsTest extends Trap {
   }
 
   @Test
-  void whatEqualsAConstantIsAsGoodAndAStaticPieceMakesNone() {
-    verify(FREE, new Price());
+  void whatEqualsAConstantIsNotTheSameAndAStaticPieceMakesNone() {
+    assertThatThrownBy(() -> verify(FREE, new Price())).hasMessageContaining("till");
+    assertThatThrownBy(() -> verify(new Price(), FREE)).hasMessageContaining("till");
+    verify(FREE, FREE);
+    verify(new Price(), new Price());
     new AssumeGuaranteeRules(Plan.named("plan").about(Pieces.TILL).by(check(Pieces.TILL)))
         .verifyFor(List.of(check(till(new Flag()))));
   }
