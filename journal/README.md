@@ -752,12 +752,12 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B2263 | [The time that `feed` prints rests on a former leader's clock](bug-2263-a-former-leaders-clock.md) | Fixed |
 | B2270 | [A plan passes though a neighbour depends on what a model erases](bug-2270-neighbour-depends-on-what-is-erased.md) | Fixed |
 | B2271 | [A model catches a validator's refusal](bug-2271-model-catches-a-validators-refusal.md) | Fixed |
-| B2272 | [A constant that holds an array is copied, and no longer equals itself](bug-2272-copied-constant-equals-nothing.md) | Open |
-| B2273 | [A `SearchingValidator` knows no constants](bug-2273-searching-validator-knows-no-constants.md) | Open |
+| B2272 | [A constant that holds an array is copied, and no longer equals itself](bug-2272-copied-constant-equals-nothing.md) | Fixed in part |
+| B2273 | [A `SearchingValidator` knows no constants](bug-2273-searching-validator-knows-no-constants.md) | Fixed |
 | B2274 | [An excerpt copies constants, and replays as a pass](bug-2274-excerpt-copies-constants.md) | Open |
 | B2275 | [`replay` refuses an excerpt that conformance has written](bug-2275-excerpt-names-a-refused-class.md) | Open |
 | B2276 | [A sound plan is refused once the agent has loaded](bug-2276-plan-is-refused-once-the-agent-loads.md) | Open |
-| B2277 | [A plan takes an equal object for a constant](bug-2277-plan-takes-an-equal-object-for-a-constant.md) | Open |
+| B2277 | [A plan takes an equal object for a constant](bug-2277-plan-takes-an-equal-object-for-a-constant.md) | Fixed |
 | B2278 | [A plan that is verified in a static initializer confuses its constants](bug-2278-plan-in-a-static-initializer.md) | Fixed |
 | B2279 | [The second JVM gets a copy of a constant](bug-2279-second-jvm-gets-a-copy-of-a-constant.md) | Open |
 | B2290 | [A scan is refused beside keys that end and are set again](bug-2290-scan-beside-short-lived-keys.md) | Fixed |
