@@ -230,6 +230,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Warm tables](warm-tables.md) | Filters are stored with their tables, and caches fill before the load. B517, and write stalls | |
 | [The bytes that a commit writes](bytes-written.md) | A third of the log's counted bytes were never written. Spare segments, and why dependencies stay as they are | |
 | [Where the time goes on one machine](time-on-one-machine.md) | A commit costs 400 µs and the machine is 40% idle, but stalls still break the limits at 40,000 a second | |
+| [Holding 40,000 a second](holding-40000.md) | A shorter log ends the bursts of slow syncs, and a smaller budget lost. The target is still missed | |
 | [Shorter hops](shorter-hops.md) | Where a transfer waits, hop by hop. Why packs were not built | |
 | [Sparse links](sparse-links.md) | A large cluster keeps its links open and suspects later. Why the eightfold timeouts stay | |
 | [Datagrams](datagrams.md) | What UDP saves between peers, and what it must not weaken | |
@@ -746,6 +747,8 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B2193 | [A plan takes pieces with constants that look alike for the same](bug-2193-plan-confuses-constants.md) | Fixed |
 | B2194 | [A handler's `catch` swallows a failed assertion](bug-2194-handler-swallows-an-assertion.md) | Fixed |
 | B2205 | [A thread that stood still refuses a request before its time](bug-2205-a-stalled-thread-refuses-early.md) | Fixed |
+| B2250 | [Sweeps of dated ids break the limit on waits](bug-2250-sweeps-break-the-limit.md) | Open |
+| B2251 | [Two minutes of long waits, with no known cause](bug-2251-two-slow-minutes.md) | Open |
 | B2260 | [`SCAN` guessed whether a key was overdue](bug-2260-scan-guesses-the-time.md) | Fixed |
 | B2261 | [The time that `feed` prints could be too early](bug-2261-the-feeds-time-is-too-early.md) | Fixed |
 | B2262 | [A scan left out an overdue key that then stayed](bug-2262-an-overdue-key-stays.md) | Fixed |
