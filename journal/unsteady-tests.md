@@ -98,6 +98,12 @@ That raced with the restart of three nodes and their election, which took 5.8 an
 The test now reads the latest stamp from shard 1's table, and waits until shard 0's table says that it has forgotten that one. No assertion or limit changed.
 CI's message had been cut off within its table of nodes, so another cause cannot be ruled out. The runner's last lines now leave out the nodes that are up, and keep four times as much.
 
+The new test passed five rounds of late threads, and three of pauses and slow syncs. An independent reader found it stricter, and no race short of a stall of 10 s.
+Nineteen more classes then ran once with threads late by 30 to 400 ms, and 72 of 73 tests passed. `SlowNodeTest.aNodeThatIsShortOfCpuTime…` did not find its node slow. A node is judged against its peers, and the stalls probably made those as late; we did not confirm that.
+
+The whole suite then passed on three clean clones: of 08a15298 on 20 cores (3,932 tests), of 190e5c9d on 26 (3,929), and of 7c3f3c8c on 32 (3,936, in 21 minutes).
+Of the scripts that are expected to fail, B2046's passed in all three, and those of B2021 and B2108 in the first. None of those bugs is known to be fixed.
+
 ## Why `DurabilityTest` is so costly
 
 One case took 98 s on three cores. Of its nodes' CPU time, 104 s went to the two compilers and 73 s to the loops. The three lives of the cluster took 17, 23 and 50 s.
